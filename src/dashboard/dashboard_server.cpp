@@ -19,7 +19,9 @@ using Telemetry = std::map<uint32_t, StageTelemetry>;
 
 constexpr size_t kThreadCount = 6;
 constexpr size_t kListedEndedJobCount = 100;
-constexpr uint32_t kListedDatasetCount = 200;
+constexpr uint32_t kListedDatasetCount = 300;
+/// A page asks for this many only now and then.
+constexpr uint32_t kCountedDatasetCount = 20'000;
 constexpr size_t kLogTailSizeBytes = size_t{128} << 10;
 constexpr std::string_view kBearerPrefix = "Bearer ";
 // With exactly "application/json", the library would compress each response at the slowest Brotli level.
@@ -194,9 +196,10 @@ class HttpServer final : public DashboardServer {
   }
 
   Status serve_streams(const Principal& viewer, const Request& request, Response& response) {
-    const auto list_streams = [viewer, prefix = request.get_param_value("prefix"),
+    const uint32_t dataset_count = request.has_param("many") ? kCountedDatasetCount : kListedDatasetCount;
+    const auto list_streams = [viewer, dataset_count, prefix = request.get_param_value("prefix"),
                                first_name = request.get_param_value("first")](const ClusterView& view) {
-      return view.get_catalog().list_attributed_streams(viewer, prefix, first_name, kListedDatasetCount);
+      return view.get_catalog().list_attributed_streams(viewer, prefix, first_name, dataset_count);
     };
     LOCKSTEP_ASSIGN_OR_RETURN(const AttributedStreamPage page,
                               reader_.read_view<AttributedStreamPage>(list_streams));

@@ -8,6 +8,7 @@ import signal
 import urllib.error
 import urllib.request
 
+import numpy as np
 import pytest
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
@@ -121,9 +122,10 @@ def test_pipeline_page_shows_every_scan(cluster, browser, tmp_path):
     assert (succeeded["State"], succeeded["Frames"], succeeded["Missing"]) == ("succeeded", "97", "3")
     assert re.fullmatch(r"[0-9.]+ m?s", succeeded["Time to result"])
     assert browser.execute_script(COUNT_PREVIEW_LEVELS)[0] > 10
-    assert succeeded["Rejected"] == "0"
+    assert (succeeded["Expected"], succeeded["Used"], succeeded["Rejected"]) == ("100", "97", "0")
     browser.get(f"{link.partition('#')[0]}#job={statuses[0]['job_id']}")
     wait_until(lambda: re.search(r"(?i)expected frames\s*100\s*missing frames\s*3", get_page_text(browser)))
+    wait_for_texts(browser, "3 of 100 frames are missing", f"Scans of {pipeline.name}", "output committed")
 
     run_lockstep("cluster", "add-user", "--directory", cluster.directory, "other")
     other_url = ClusterClient(cluster.directory / "users/other/client.toml").get_status()["dashboard_url"]
@@ -151,6 +153,25 @@ def test_pipeline_page_agrees_with_the_status(cluster, browser, tmp_path):
     wait_for_texts(browser, '"abc" is not a job ID')
     browser.get(f"{url}%E2%80%A6")
     wait_for_texts(browser, "the access token has an invalid character")
+
+
+def test_totals_include_the_scans_that_the_table_omits(cluster, browser, tmp_path):
+    with contextlib.closing(ScriptedDetector(np.ones((1, 8, 8), np.uint16))) as detector:
+        pipeline = Pipeline(cluster, tmp_path, {"detector": detector.address})
+        for series_number in range(160):
+            detector.send_series(series_number, [0])
+        wait_until(lambda: pipeline.get_status()["scan_counts"] == {"stored": 160}, interval_seconds=0.5)
+        browser.get(f"{cluster.get_status()['dashboard_url']}&pipeline={pipeline.name}")
+        pattern = r"(?i)running.*: connected.*scans 160 stored 160"
+        wait_until(lambda: re.search(pattern, get_page_text(browser)))
+        assert len(browser.execute_script(READ_TABLE_ROWS)) == 50
+
+
+def test_job_page_shows_printed_warnings_at_the_top(cluster, browser):
+    job_id = cluster.submit_program("--ranks", 1, "--", "sh", "-c", "echo 'warning: the fit is poor' >&2")
+    browser.get(f"{cluster.get_status()['dashboard_url']}&job={job_id}")
+    script = "return document.querySelector('section .warning')?.innerText"
+    assert wait_until(lambda: browser.execute_script(script)) == "the fit is poor"
 
 
 @pytest.mark.parametrize("fault", ["kill_node", "pause_node"])

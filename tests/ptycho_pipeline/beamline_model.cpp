@@ -265,7 +265,7 @@ class Simulation {
 
   Outcome run_operation(const Operation& operation) {
     const ScanStatus& scan = operation.scan;
-    Outcome outcome{.job_id = {1}, .result = {.is_delivered = true}};
+    Outcome outcome{.job_id = {1}, .result = {.state = ResultState::kFinal}};
     if (operation.step == Step::kSaveRecord) record_ = operation.record;
     if (operation.step == Step::kDeleteReport) reports_.erase(operation.gateway_id);
     if (operation.step == Step::kLoadScan) outcome.scans = {statuses_.at(scan.name)};
@@ -281,7 +281,7 @@ class Simulation {
       outcome.result.frame_counts.rejected_by_reason["no_position"] = 1;
     if (operation.step == Step::kSaveStatus) {
       (statuses_[scan.name] = scan).is_sealed = scan.seal_time > 0;
-      if (scan.is_paired && scan.position_stream_names.empty()) record_outcome(scan, 'E');
+      if (scan.is_pairing_decided() && scan.position_stream_names.empty()) record_outcome(scan, 'E');
     }
     for (uint32_t generation = 1; operation.step == Step::kLoadSeries; ++generation) {
       const auto status = statuses_.find(make_scan_name("", scan.series, generation));
@@ -343,7 +343,9 @@ class Simulation {
     }
     for (const auto& [frame_index, source_index] : scan_indices_by_frame) {
       if (source_index == scan_index && model_.scans[scan_index].missed_trigger_count == 0) continue;
-      return scan.is_short_series ? classify_wrong_pairing(scan_index, source_index) : 'W';
+      return scan.pairing_state == PairingState::kPairedShortSeries
+                 ? classify_wrong_pairing(scan_index, source_index)
+                 : 'W';
     }
     if (scan_indices_by_frame.size() < model_.scans[scan_index].trigger_count) return '~';
     return '+';

@@ -60,7 +60,7 @@ class PipelineSimulation {
         ASSERT_EQ(frame.first, stream.frames.begin()->second.first) << name << " mixes two series";
         ASSERT_EQ(scan_names.try_emplace(frame.first, name).first->second, name) << "a series is split";
       }
-      EXPECT_TRUE(status.is_finished) << name;
+      EXPECT_TRUE(status.is_finished()) << name;
       EXPECT_FALSE(status.is_provisional) << name;
       EXPECT_TRUE(stream.is_solved || stream.frames.empty() || !status.has_metadata) << name;
       EXPECT_TRUE(has_stalls_ || first_version.was_provisional ||

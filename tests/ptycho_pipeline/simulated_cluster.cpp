@@ -46,7 +46,7 @@ Outcome SimulatedCluster::run_operation(const Operation& operation) {
       result_files[scan.name].insert(scan.selected_result_file);
       LOCKSTEP_CHECK(streams.at(scan.get_stream_name()).is_sealed);
       streams.at(scan.get_stream_name()).is_solved = true;
-      return {.result = {.is_delivered = true, .frame_counts = {.missing = 1}}};
+      return {.result = {.state = ResultState::kFinal, .frame_counts = {.missing = 1}}};
     case Step::kSaveStatus:
       streams.at(scan.name).status = encode_control_record(scan);
       break;

@@ -57,7 +57,7 @@ TEST(StopConditionsTest, PositionsOfAReleasedSeriesArePendingUntilItIsPaired) {
   ScanStatus scan = make_scan(kPeerId);
   EXPECT_TRUE(are_positions_pending(scan, {}, {}));
   EXPECT_FALSE(are_positions_pending(scan, {}, std::array{Acquisition{.part = make_part(7, 100, 11)}}));
-  scan.is_paired = true;
+  scan.pairing_state = PairingState::kPaired;
   EXPECT_FALSE(are_positions_pending(scan, {}, {}));
   EXPECT_FALSE(are_positions_pending({}, {}, {}));
 }

@@ -6,14 +6,16 @@ import socket
 import threading
 import time
 
+import cbor2
 import numpy as np
 import pytest
 import zmq
 
 from faults.namespace_cluster import pause_processes
-from support.cluster import wait_until
+from support.cluster import DEFAULT_TIMEOUT_SECONDS, wait_until
 from support.gateways import list_frame_counts, wait_for_gateways
-from support.scans import SHORT_HEARTBEAT, SMALL_FRAME_COUNT, ScriptedDetector, read_image, wait_for_report
+from support.scans import SHORT_HEARTBEAT, SMALL_FRAME_COUNT, SMALL_SCAN_ARGUMENTS, ScriptedDetector
+from support.scans import read_image, wait_for_report
 from support.standing_pipeline import Pipeline
 
 
@@ -211,3 +213,17 @@ def test_upload_that_is_repeated_after_a_seal_adds_no_duplicate(start_cluster, d
     wait_for_gateways(pipeline)
     (scan,) = cluster.run_json("pipeline", "stop", pipeline.name)["scans"]
     assert scan["frame_count"] == SMALL_FRAME_COUNT
+
+
+def test_simulator_drops_no_frame_for_its_own_pause(shared_cluster):
+    arguments = [*SMALL_SCAN_ARGUMENTS, "--frame-rate", 100, "--json"]
+    process = shared_cluster.start_command("simulate", "--bind", "tcp://127.0.0.1:*", *arguments)
+    with zmq.Context.instance().socket(zmq.PULL) as receiver:
+        receiver.rcvtimeo = 1000 * DEFAULT_TIMEOUT_SECONDS
+        receiver.connect(process.stderr.readline().split()[-1])
+        message_types = [cbor2.loads(receiver.recv())["type"]]
+        with pause_processes([process.pid]):
+            time.sleep(1)
+        while message_types[-1] != "end":
+            message_types.append(cbor2.loads(receiver.recv())["type"])
+    assert message_types.count("image") == SMALL_FRAME_COUNT

@@ -296,3 +296,15 @@ def test_reconstruct_and_pipeline_reserve_rank_resources(
     Pipeline(cluster, tmp_path, small_scan.get_settings(detector=detector.address, **options))
     detector.send_series(1)
     check_reservation_and_cancel_job()
+
+
+def test_pipeline_without_a_solver_stores_frames_and_positions(
+    start_detector, start_pipeline, small_scan, expected_image, result_path
+):
+    detector = start_detector()
+    pipeline = start_pipeline(detector=detector.address, solver="none")
+    detector.send_series(1)
+    wait_until(lambda: pipeline.get_status()["scan_counts"] == {"stored": 1})
+    arguments = ["--crop", 64, "--rounds", 20, "--probe", small_scan.probe_path, "--output", result_path]
+    pipeline.cluster.run("reconstruct", f"{pipeline.name}/1", *arguments)
+    assert read_image(result_path) == expected_image

@@ -28,35 +28,37 @@ Status make_unknown_pipeline_error(const std::string& name) {
   return make_error(ErrorCode::kNotFound, "no pipeline is named {}", name);
 }
 
-std::string_view get_state_name(const ScanStatus& scan) {
-  if (!scan.is_finished && scan.seal_time == 0) return "receiving";
-  if (!scan.is_finished) return scan.job_id == JobId() ? "queued" : "reconstructing";
-  if (!scan.error.empty()) return "failed";
-  return scan.job_id == JobId() ? "stored" : "succeeded";
-}
-
 Report make_scan_entry(const ScanStatus& scan) {
-  const bool has_result = scan.result.is_delivered;
+  const bool has_result = scan.result.is_delivered();
   std::vector<std::string> warnings = has_result ? scan.result.warnings : scan.warnings;
   FrameCounts counts =
       has_result ? scan.result.frame_counts : FrameCounts{.expected = scan.announced_frame_count};
   const uint64_t stored_count = scan.distinct_frame_count > 0 ? scan.distinct_frame_count : scan.frame_count;
-  if (!has_result && scan.seal_time > 0) {
+  if (!has_result && scan.is_finished()) {
     counts.duplicate = scan.frame_count - std::min(scan.frame_count, stored_count);
     counts.missing = counts.expected - std::min(counts.expected, stored_count);
     if (counts.missing > 0)
       warnings.push_back(fmt::format("only {} of {} frames are stored", stored_count, counts.expected));
   }
+  if (!scan.result.provisional_warning.empty()) warnings.push_back(scan.result.provisional_warning);
+  if (!scan.blocked_reason.empty()) warnings.push_back(scan.blocked_reason);
+  if (!scan.result.file_error.empty())
+    warnings.push_back(fmt::format("the pipeline retries its result file: {}", scan.result.file_error));
+  Report frame_report = make_frame_report(counts);
+  // Until then, the stored frames include an unknown number of duplicates.
+  if (!has_result && !scan.is_finished()) frame_report["missing"] = frame_report["duplicate"] = nullptr;
   return {{"name", scan.name},
-          {"state", get_state_name(scan)},
+          {"state", get_state_name(scan.get_state())},
           {"version", scan.version},
           {"creation_time", scan.creation_time},
           {"is_provisional", scan.is_provisional},
           {"frame_count", scan.frame_count},
           {"size_bytes", scan.size_bytes},
           {"job_id", scan.job_id.value},
-          {"frame_counts", scan.sources.empty() && scan.is_finished ? Report() : make_frame_report(counts)},
+          {"frame_counts", scan.sources.empty() && scan.is_finished() ? Report() : frame_report},
           {"result_file", scan.result.file},
+          {"scan_to_file_seconds",
+           scan.result.scan_to_file_seconds > 0 ? Report(scan.result.scan_to_file_seconds) : Report()},
           {"error", scan.error},
           {"warning", fmt::format("{}", fmt::join(warnings, "; "))}};
 }
@@ -178,6 +180,9 @@ Status run_pipeline_status_command(const GlobalOptions& global, const PipelineCo
                 {"gateways", make_gateway_entries(state)},
                 {"scans", Report::array()}};
   if (omits_older_scans) report["omits_older_scans"] = true;
+  std::map<std::string_view, uint64_t> scan_counts;
+  for (const ScanStatus& scan : scans) ++scan_counts[get_state_name(scan.get_state())];
+  report["scan_counts"] = scan_counts;
   for (const ScanStatus& scan : scans) report["scans"].push_back(make_scan_entry(scan));
   print_report(global, report);
   return {};
@@ -216,7 +221,7 @@ Status run_pipeline_explain_command(const GlobalOptions& global, const PipelineC
       if (phase.name == name) phase.detail = "earlier scans needed the solver";
     }
   }
-  if (scan.result.is_delivered)
+  if (scan.result.is_delivered())
     explanation.add_phase("read the image", scan.end_time + scan.result.scan_to_result_seconds);
   if (!global.prints_json) fmt::print("The times are seconds after the end of scan {}.\n\n", scan.name);
   fmt::print("{}", global.prints_json ? format_json(explanation) : format_text(explanation));

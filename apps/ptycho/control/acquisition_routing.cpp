@@ -56,14 +56,14 @@ std::vector<Acquisition> list_candidate_acquisitions(const PairingInput& input, 
 void retain_evidence(const PairingInput& input, ActiveScan& scan) {
   const ScanStatus& status = scan.get_status();
   const Series* series = input.find_series(status.name);
-  if (series == nullptr || !status.is_paired) return;
+  if (series == nullptr || !status.is_pairing_decided()) return;
   const PairingEvidence& evidence = input.evidence;
   const bool is_unreported =
       status.has_pending_positions && evidence.observed_until_time < series->get_decision_time();
   scan.set_pending_positions(series->is_incomplete() &&
                              (is_unreported || may_hold_positions(evidence, series->frames.last_time)));
   // A gateway whose report has expired can still return with the missing positions.
-  if (status.has_pending_positions || (status.is_finished && series->is_incomplete())) {
+  if (status.has_pending_positions || (status.is_finished() && series->is_incomplete())) {
     scan.set_acquisitions(list_candidate_acquisitions(input, *series));
   } else if (!status.is_provisional) {
     scan.set_acquisitions({});
@@ -151,13 +151,13 @@ void AcquisitionRouter::record_series(const ScanStatus& status, bool is_new_deci
   const auto is_recent = [&](const auto& source) {
     return source.second.frames.is_empty() || source.second.frames.last_time > history.retired_time;
   };
-  if (is_new_decision || (status.is_paired && std::ranges::all_of(status.sources, is_recent)))
+  if (is_new_decision || (status.is_pairing_decided() && std::ranges::all_of(status.sources, is_recent)))
     history.recent_series.push_back(summarize_series(status));
 }
 
 void AcquisitionRouter::restore_series(const ScanStatus& status, const PairingEvidence& evidence) {
   std::vector<SeriesSummary>& recent_series = record_.pairing_history.recent_series;
-  if (status.is_paired) {
+  if (status.is_pairing_decided()) {
     if (!status.has_pending_positions ||
         may_hold_positions(evidence, status.end_time + kClockToleranceSeconds) ||
         evidence.observed_until_time < status.start_time - kClockToleranceSeconds)
@@ -308,7 +308,7 @@ std::vector<std::string> AcquisitionRouter::pair_scans(
     input = std::make_unique<PairingInput>(evidence);
   }
   for (ActiveScan* scan : scans) {
-    if (std::erase(changed_names, scan->get_status().name) > 0 && scan->get_status().is_finished)
+    if (std::erase(changed_names, scan->get_status().name) > 0 && scan->get_status().is_finished())
       scan->begin_next_version(observed_time);
   }
   return changed_names;

@@ -17,6 +17,9 @@ constexpr double kDeletionCheckSeconds = 5;
 /// The delay before another job for a retryable scan doubles from the first value to the second.
 constexpr double kFirstJobRetrySeconds = 5;
 constexpr double kMaximumJobRetrySeconds = 300;
+/// A scan whose step keeps failing for this time, as with an unreadable block, yields to the later ones.
+constexpr double kBlockedSeconds = 15;
+constexpr double kMaximumFileRetrySeconds = 30;
 constexpr char kShortSeriesWarning[] =
     "the positions were paired by their arrival times, which in a scan of under 1 s the delayed positions of "
     "another scan can share";
@@ -24,7 +27,8 @@ constexpr char kShortSeriesWarning[] =
 /// Returns whether a finished scan lacks live positions, and its status has what a new pairing needs.
 bool can_use_late_positions(const ScanStatus& status) {
   const auto has_frames = [](const auto& entry) { return !entry.second.frames.is_empty(); };
-  return status.is_finished && status.is_paired && std::ranges::any_of(status.sources, has_frames) &&
+  return status.is_finished() && status.is_pairing_decided() &&
+         std::ranges::any_of(status.sources, has_frames) &&
          (status.position_stream_names.empty() || !status.acquisitions.empty()) &&
          summarize_series(status).is_incomplete();
 }
@@ -49,13 +53,13 @@ bool ActiveScan::accepts_frames() const {
 }
 
 bool ActiveScan::needs_solver() const {
-  return !status_.is_finished && status_.error.empty() && !status_.result.is_delivered &&
+  return !status_.is_finished() && status_.error.empty() && !status_.result.is_delivered() &&
          !completed_steps_.contains(Step::kWaitForJob);
 }
 
 bool ActiveScan::needs_pairing() const {
-  return status_.position_origin == PositionOrigin::kLive && !status_.is_finished && !status_.is_paired &&
-         (!is_sealed() || status_.frame_count > 0);
+  return status_.position_origin == PositionOrigin::kLive && !status_.is_finished() &&
+         !status_.is_pairing_decided() && (!is_sealed() || status_.frame_count > 0);
 }
 
 void ActiveScan::merge_part(GatewayId gateway_id, uint32_t socket_index, const Part& part,
@@ -81,6 +85,7 @@ bool ActiveScan::ensure_part_saved(GatewayId gateway_id, uint32_t socket_index, 
 void ActiveScan::set_options(const OptionsPeriod& period) {
   status_.options_job_id = period.job_id;
   status_.position_origin = period.position_origin;
+  status_.skips_solver = period.skips_solver;
 }
 
 void ActiveScan::set_lost_options(JobId job_id) {
@@ -103,12 +108,8 @@ void ActiveScan::set_previous_scan(const DescribedScan& previous) {
   needs_save_ = true;
 }
 
-bool ActiveScan::has_provisional_result() const {
-  return std::ranges::any_of(status_.result.warnings, is_provisional_warning);
-}
-
 bool ActiveScan::needs_final_result() const {
-  return status_.is_finished && !may_get_input_ && has_provisional_result();
+  return status_.is_finished() && !may_get_input_ && has_provisional_result();
 }
 
 void ActiveScan::set_provisional(bool is_provisional) {
@@ -128,18 +129,16 @@ void ActiveScan::set_acquisitions(std::vector<Acquisition> acquisitions) {
 
 void ActiveScan::apply_pairing(const Pairing& pairing, bool is_selected) {
   needs_save_ = true;
-  status_.is_paired = true;
-  status_.lacks_acquisition = pairing.outcome == PairingOutcome::kIncomplete;
-  if (pairing.outcome == PairingOutcome::kContradicted) status_.position_stream_names.clear();
+  status_.pairing_state = pairing.state;
+  if (pairing.state == PairingState::kContradicted) status_.position_stream_names.clear();
   if (pairing.has_positions()) {
     for (const std::string& name : pairing.stream_names) {
       if (std::ranges::count(status_.position_stream_names, name) == 0)
         status_.position_stream_names.push_back(name);
     }
     status_.claimed_sample_count = pairing.sample_count;
-    status_.is_short_series |= pairing.outcome == PairingOutcome::kPairedShortSeries;
   }
-  if (status_.is_short_series) status_.warnings.emplace_back(kShortSeriesWarning);
+  if (pairing.state == PairingState::kPairedShortSeries) status_.warnings.emplace_back(kShortSeriesWarning);
   // A later version keeps the positions of the earlier ones, whether or not it finds more.
   if (!status_.position_stream_names.empty()) return;
   std::string message = pairing.error;
@@ -163,28 +162,30 @@ void ActiveScan::begin_next_version(double observed_time) {
   next.result = {.file = status_.result.file};
   next.is_provisional = true;
   next.has_outdated_geometry = false;
-  next.is_finished = next.is_sealed = next.is_paired = next.has_positions = next.is_retryable = false;
+  next.step_state = StepState::kRunning;
+  next.pairing_state = PairingState::kUndecided;
+  next.is_sealed = next.has_positions = false;
   ActiveScan scan(*options_, std::move(next), false, observed_time);
   scan.saved_status_ = std::move(saved_status_);
   *this = std::move(scan);
 }
 
 bool ActiveScan::begin_retry_if_due(double observed_time) {
-  if (!status_.is_retryable || !status_.is_finished || !is_saved()) return false;
+  if (status_.step_state != StepState::kAwaitingRetry || !is_saved()) return false;
   const double delay_seconds =
       std::min(kFirstJobRetrySeconds * std::exp2(status_.retry_count), kMaximumJobRetrySeconds);
   if (observed_time < save_time_ + delay_seconds) return false;
   ++status_.retry_count;
   status_.job_id = {};
   status_.error.clear();
-  status_.is_retryable = status_.is_finished = false;
+  status_.step_state = StepState::kRunning;
   completed_steps_ = {Step::kCreateStream};
   ready_time_.reset();
   needs_save_ = true;
   return true;
 }
 
-bool ActiveScan::has_turn(const ScanContext& context) {
+bool ActiveScan::may_start_solver(const ScanContext& context) {
   if (context.earlier_scan_count < options_->concurrent_scan_count) return true;
   if (!is_input_complete()) return false;
   if (!ready_time_) ready_time_ = context.observed_time;
@@ -200,7 +201,7 @@ std::optional<Step> ActiveScan::select_step(const ScanContext& context) {
 
   const bool has_job = status_.job_id != JobId();
   const bool needs_result =
-      (context.is_selected || has_job) && status_.error.empty() && !status_.result.is_delivered;
+      (context.is_selected || has_job) && status_.error.empty() && !status_.result.is_delivered();
   // A job would use the positions that a later version inherits, without those that arrive late.
   const bool awaits_positions = status_.version > 1 && !status_.has_positions;
   const bool can_plan_job =
@@ -209,11 +210,12 @@ std::optional<Step> ActiveScan::select_step(const ScanContext& context) {
       context.earlier_ready_count < options_->concurrent_scan_count + kPreparedScanCount) {
     return Step::kSubmitJob;
   }
-  if (needs_result && has_job && is_pending(Step::kStartSolver) && has_turn(context))
+  if (needs_result && has_job && is_pending(Step::kStartSolver) && may_start_solver(context))
     return Step::kStartSolver;
   if (!is_sealed() || needs_pairing()) return std::nullopt;
   // Live positions cannot be read again, so a failed scan stores them too.
-  const bool needs_file = needs_result && status_.position_origin == PositionOrigin::kFile;
+  const bool needs_file = (needs_result || (status_.skips_solver && status_.error.empty())) &&
+                          status_.position_origin == PositionOrigin::kFile;
   if (!status_.has_positions && is_pending(Step::kStorePositions) &&
       (needs_file || !status_.position_stream_names.empty())) {
     return Step::kStorePositions;
@@ -229,22 +231,37 @@ std::optional<Step> ActiveScan::select_step(const ScanContext& context) {
   return Step::kDeliverResult;
 }
 
+std::optional<Step> ActiveScan::select_file_step(double observed_time) const {
+  const bool is_retry_due = status_.get_state() == ScanState::kSolved && observed_time >= file_retry_time_;
+  if (!is_retry_due && !(needs_final_result() && status_.result.file_error.empty())) return std::nullopt;
+  if (is_retry_due && status_.selected_result_file.empty()) return Step::kSelectResultFile;
+  if (saved_status_.selected_result_file != status_.selected_result_file) return std::nullopt;
+  return Step::kRewriteResult;
+}
+
 std::optional<Step> ActiveScan::begin_next_step(const ScanContext& context) {
-  if (needs_final_result()) return Step::kFinalizeResult;
-  const std::optional<Step> step = status_.is_finished ? std::nullopt : select_step(context);
+  if (const std::optional<Step> step = select_file_step(context.observed_time)) return step;
+  const std::optional<Step> step = status_.is_finished() ? std::nullopt : select_step(context);
   // A later controller must know each version that has a stream, and must not need what kCleanUp deletes.
   // A client that sees a job end must find its cause.
   const bool ends_job = step == Step::kCleanUp || (step == Step::kSealDescription && !status_.error.empty());
-  if ((status_.is_finished || ends_job || saved_status_.version != status_.version) && !is_saved()) {
+  if ((status_.is_finished() || ends_job || saved_status_.version != status_.version) && !is_saved()) {
     needs_save_ = true;
     return std::nullopt;
   }
+  if (step && !step_start_time_) step_start_time_ = context.observed_time;
   if (step == Step::kSealFrames) {
     is_sealing_ = true;
     status_.is_provisional = context.completeness != Completeness::kComplete;
     status_.is_queued = context.earlier_scan_count >= options_->concurrent_scan_count;
   }
   return step;
+}
+
+ScanStatus ActiveScan::get_result_status() const {
+  ScanStatus status = status_;
+  if (needs_final_result()) status.result.state = ResultState::kFinal;
+  return status;
 }
 
 bool ActiveScan::begin_save(double observed_time) {
@@ -275,6 +292,24 @@ void ActiveScan::handle_seal(uint64_t frame_count, double unix_time) {
   }
 }
 
+void ActiveScan::record_file_error(std::string error, double observed_time) {
+  status_.result.file_error = std::move(error);
+  file_retry_time_ = observed_time + file_retry_seconds_;
+  file_retry_seconds_ = std::min(2 * file_retry_seconds_, kMaximumFileRetrySeconds);
+}
+
+void ActiveScan::update_blocked_reason(Step step, const Outcome& outcome, double observed_time) {
+  if (step == Step::kWaitForJob && outcome.is_transient_failure()) {
+    if (outcome.blocked_reason) status_.blocked_reason = *outcome.blocked_reason;
+  } else if (!outcome.is_transient_failure() || outcome.status.code() == ErrorCode::kResourceExhausted) {
+    // Full disks block every scan alike.
+    status_.blocked_reason.clear();
+    step_start_time_.reset();
+  } else if (observed_time >= step_start_time_.value_or(observed_time) + kBlockedSeconds) {
+    status_.blocked_reason = outcome.status.message();
+  }
+}
+
 bool ActiveScan::handle_outcome(const Operation& operation, const Outcome& outcome, double observed_time,
                                 double unix_time) {
   const Step step = operation.step;
@@ -283,14 +318,29 @@ bool ActiveScan::handle_outcome(const Operation& operation, const Outcome& outco
     return true;
   }
   needs_save_ = true;
-  if (step == Step::kFinalizeResult) {
-    // The image in the file is right, so no failure concerns the scan.
-    if (!outcome.is_transient_failure()) std::erase_if(status_.result.warnings, is_provisional_warning);
-    return !outcome.is_transient_failure();
+  if (step != Step::kSaveStatus) update_blocked_reason(step, outcome, observed_time);
+  if (step == Step::kSelectResultFile || step == Step::kRewriteResult) {
+    // The result stays in the cluster, so no failure of its file concerns the scan.
+    if (outcome.is_transient_failure()) return false;
+    completed_steps_.insert(step);
+    ResultSummary& result = status_.result;
+    const std::string& error = outcome.status.ok() ? outcome.result.file_error : outcome.status.message();
+    if (!error.empty()) {
+      record_file_error(error, observed_time);
+    } else if (step == Step::kSelectResultFile) {
+      status_.selected_result_file = outcome.result.file;
+      if (outcome.result.file.empty()) result.file_error.clear();
+    } else {
+      if (!std::exchange(result.file_error, {}).empty() && result.scan_to_file_seconds == 0)
+        result.scan_to_file_seconds = outcome.result.scan_to_file_seconds;
+      if (!outcome.result.file.empty()) result.file = status_.selected_result_file = outcome.result.file;
+    }
+    if (step == Step::kRewriteResult && operation.scan.result.state == ResultState::kFinal) {
+      result.state = ResultState::kFinal;
+      result.provisional_warning.clear();
+    }
+    return true;
   }
-  if (!outcome.blocked_reason.empty()) status_.warnings.push_back(outcome.blocked_reason);
-  if (step == Step::kWaitForJob && !outcome.is_transient_failure())
-    std::erase_if(status_.warnings, is_blocked_solver_warning);
   if (!outcome.status.ok()) {
     if (outcome.is_transient_failure() || step == Step::kSaveStatus || step == Step::kCreateStream)
       return false;
@@ -306,7 +356,7 @@ bool ActiveScan::handle_outcome(const Operation& operation, const Outcome& outco
     // A dataset that stays behind does not invalidate the result.
     if (step != Step::kCleanUp) record_error(outcome.status.message());
     if (outcome.is_job_retryable && !options_->stops_after_first_scan) {
-      status_.is_retryable = true;
+      status_.step_state = StepState::kEndingBeforeRetry;
       status_.error += "; the pipeline retries this scan while it runs";
     }
   }
@@ -316,14 +366,18 @@ bool ActiveScan::handle_outcome(const Operation& operation, const Outcome& outco
   if (outcome.position_file_time != 0) status_.position_file_time = outcome.position_file_time;
   if (step == Step::kSubmitJob) status_.job_id = outcome.job_id;
   if (step == Step::kSealFrames) handle_seal(outcome.frame_count, unix_time);
-  if (step == Step::kSelectResultFile) status_.selected_result_file = outcome.result.file;
   if (step == Step::kDeliverResult && outcome.status.ok()) {
-    status_.result = outcome.result;
+    // An error of kSelectResultFile has left no file to write.
+    const std::string file_error = std::exchange(status_.result, outcome.result).file_error;
+    if (!outcome.result.file_error.empty()) record_file_error(outcome.result.file_error, observed_time);
+    if (status_.selected_result_file.empty()) status_.result.file_error = file_error;
     status_.is_provisional |= has_provisional_result();
     if (!outcome.result.file.empty()) status_.selected_result_file = outcome.result.file;
   }
   if (outcome.distinct_frame_count) status_.distinct_frame_count = *outcome.distinct_frame_count;
-  if (step == Step::kCleanUp) status_.is_finished = true;
+  if (step == Step::kCleanUp)
+    status_.step_state = status_.step_state == StepState::kEndingBeforeRetry ? StepState::kAwaitingRetry
+                                                                             : StepState::kFinished;
   return true;
 }
 

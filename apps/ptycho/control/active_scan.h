@@ -54,11 +54,13 @@ class ActiveScan {
   void apply_pairing(const Pairing& pairing, bool is_selected);
   /// Requires a finished scan.
   void begin_next_version(double observed_time);
-  /// Returns whether a scan with ScanStatus::is_retryable has waited long enough and now needs another job.
+  /// Returns whether a scan in StepState::kAwaitingRetry has waited long enough and now needs another job.
   bool begin_retry_if_due(double observed_time);
 
   /// Returns the step that must run now, if any. Call it only while no other step of the scan is running.
   std::optional<Step> begin_next_step(const ScanContext& context);
+  /// Returns the status with which kRewriteResult writes the file.
+  ScanStatus get_result_status() const;
   /// Returns whether kSaveStatus must run now. It may overlap the other steps.
   bool begin_save(double observed_time);
   bool has_dataset() const { return status_.version > 1 || completed_steps_.contains(Step::kCreateStream); }
@@ -68,8 +70,12 @@ class ActiveScan {
 
  private:
   bool is_sealed() const { return status_.seal_time > 0; }
-  bool has_provisional_result() const;
-  bool has_turn(const ScanContext& context);
+  bool has_provisional_result() const { return status_.result.state == ResultState::kProvisional; }
+  /// Returns the step that writes the file of a finished scan, if one is due.
+  std::optional<Step> select_file_step(double observed_time) const;
+  void record_file_error(std::string error, double observed_time);
+  void update_blocked_reason(Step step, const Outcome& outcome, double observed_time);
+  bool may_start_solver(const ScanContext& context);
   std::optional<Step> select_step(const ScanContext& context);
   void handle_seal(uint64_t frame_count, double unix_time);
   void record_error(std::string error);
@@ -84,6 +90,9 @@ class ActiveScan {
   bool job_needs_frames_ = false;  ///< The job cannot be planned from the start message alone.
   double activity_time_;           ///< When a message of the series was last reported.
   double save_time_;
+  std::optional<double> step_start_time_;  ///< Of the first attempt of the current step.
+  double file_retry_time_ = 0;
+  double file_retry_seconds_ = 1;
   std::optional<double> ready_time_;
 };
 

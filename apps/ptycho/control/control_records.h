@@ -197,6 +197,7 @@ struct OptionsPeriod {
   double start_time = 0;  ///< Of the job's first gateway, or 0 until one has reported.
   PositionOrigin position_origin = PositionOrigin::kFile;
   uint64_t options_digest = 0;  ///< As in PipelineOptions.
+  bool skips_solver = false;
 
   friend bool operator==(const OptionsPeriod&, const OptionsPeriod&) = default;
 };
@@ -237,6 +238,7 @@ struct ControllerRecord {
   std::string last_solved_scan_name;
   std::string first_scan_name;  ///< Of the first series with a start message.
   std::string error;            ///< Of an operation that the controller keeps repeating.
+  std::string warning;          ///< About the oldest scan that is blocked or lacks its result file.
   std::vector<GatewayId> unreachable_gateway_ids;
   bool is_stopping = false;
   bool is_drained = false;  ///< It is stopping, and only unreachable gateways can have further frames.

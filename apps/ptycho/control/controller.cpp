@@ -241,7 +241,7 @@ void Controller::route_parts() {
 }
 
 bool Controller::is_selected(const ScanStatus& status) const {
-  if (status.position_origin == PositionOrigin::kNone) return false;
+  if (status.position_origin == PositionOrigin::kNone || status.skips_solver) return false;
   if (options_.stops_after_first_scan) return status.name == record_.first_scan_name;
   return status.has_metadata || status.seal_time == 0 ||
          (status.frame_count > 0 && !status.previous_scan_name.empty());
@@ -320,29 +320,34 @@ bool Controller::advance_scan(Entry& entry, ScanContext context) {
       return gateway.second.is_reachable() && report.is_capturing &&
              report.frames.indexed_until_time < status.end_time;
     };
-    if (status.is_finished &&
+    if (status.is_finished() &&
         (entry.input.has_late_part() ||
          !(may_get_part || awaits_earlier_start(status) || std::ranges::any_of(gateways_, has_backlog))))
       scan.begin_next_version(observed_time_);
     context.completeness = Completeness::kIncomplete;
   } else if (acquisition_router_.may_get_positions(status)) {
     scan.set_provisional(true);
-  } else if (scan.is_sealing() && (context.completeness == Completeness::kComplete ||
-                                   (status.result.is_delivered && status.result.frame_counts.missing == 0))) {
+  } else if (scan.is_sealing() &&
+             (context.completeness == Completeness::kComplete ||
+              (status.result.is_delivered() && status.result.frame_counts.missing == 0))) {
     scan.set_provisional(false);
   }
 
   if (const auto step =
           can_start(Step::kCreateStream, status.name) ? scan.begin_next_step(context) : std::nullopt) {
-    start_operation({.step = *step, .scan = status, .earlier_scan_name = record_.last_solved_scan_name});
+    start_operation({.step = *step,
+                     .scan = scan.get_result_status(),
+                     .earlier_scan_name = record_.last_solved_scan_name});
     if (step == Step::kSealFrames && status.version == 1) record_sealed_series(status);
   }
   if (scan.has_dataset() && can_start(Step::kSaveStatus, status.name) && scan.begin_save(observed_time_))
     start_operation({.step = Step::kSaveStatus, .scan = status});
-  if (!status.is_finished || !scan.is_saved() || !can_start(Step::kSaveStatus, status.name) ||
+  if (!status.is_finished() || !scan.is_saved() || !can_start(Step::kSaveStatus, status.name) ||
       !entry.parts.empty() || may_get_part)
     return true;
-  if (!status.is_provisional && !status.is_retryable) return false;
+  if (!status.is_provisional && status.step_state != StepState::kAwaitingRetry &&
+      status.get_state() != ScanState::kSolved)
+    return false;
   // The oldest scans stay, because a gateway that returns delivers its backlog in order.
   const std::vector<std::string>& names = record_.active_scan_names;
   if (std::ranges::find(names, status.name) <
@@ -369,12 +374,15 @@ void Controller::retry_failed_scan() {
 void Controller::advance_scans() {
   ScanContext context{.observed_time = observed_time_};
   std::vector<std::string> finished_names;
+  record_.warning.clear();
   for (const std::string& name : record_.active_scan_names) {
     Entry& entry = scans_.at(name);
     context.is_selected = is_selected(entry.scan.get_status());
     if (!advance_scan(entry, context)) finished_names.push_back(name);
-    if (!context.is_selected || !entry.scan.needs_solver() || has_blocked_solver(entry.scan.get_status()))
-      continue;
+    const ScanStatus& status = entry.scan.get_status();
+    const std::string& problem = status.is_finished() ? status.result.file_error : status.blocked_reason;
+    if (record_.warning.empty() && !problem.empty()) record_.warning = fmt::format("{}: {}", name, problem);
+    if (!context.is_selected || !entry.scan.needs_solver() || !status.blocked_reason.empty()) continue;
     ++context.earlier_scan_count;
     if (entry.scan.is_input_complete()) ++context.earlier_ready_count;
   }
@@ -392,8 +400,9 @@ void Controller::advance_pipeline() {
       start_operation({.step = Step::kRequestStop});
   }
   const auto is_finished = [](const auto& entry) {
-    return entry.second.scan.get_status().is_finished && entry.second.scan.is_saved() &&
-           !entry.second.scan.needs_final_result();
+    return entry.second.scan.get_status().is_finished() && entry.second.scan.is_saved() &&
+           (!entry.second.scan.needs_final_result() ||
+            entry.second.scan.get_status().get_state() == ScanState::kSolved);
   };
   record_.is_drained = record_.is_stopping && std::ranges::all_of(scans_, is_finished);
   record_.unreachable_gateway_ids.clear();

@@ -1,8 +1,6 @@
 // What the controller asks its driver to do. Every operation can be repeated, also by a later controller.
 #pragma once
 
-#include <algorithm>
-
 #include "ptycho/control/scan_status.h"
 
 namespace lockstep::ptycho {
@@ -16,6 +14,7 @@ struct ControllerOptions {
   uint32_t concurrent_scan_count = 1;
   bool stops_after_first_scan = false;
   bool has_pandabox = false;  ///< As the position source.
+  bool skips_solver = false;
   uint64_t options_digest = 0;
   size_t active_scan_limit = 600;  ///< Further series wait in the gateways' spools.
 };
@@ -31,8 +30,9 @@ enum class Step {
   kWaitForJob,
   kSelectResultFile,
   kDeliverResult,
-  kFinalizeResult,  ///< Writes the file of a finished scan again, without the warning that it is provisional.
-  kCleanUp,         ///< Cancels the job of a failed scan, and deletes the datasets that are no longer needed.
+  /// Writes the file of a finished scan, after an error or without the warning that it is provisional.
+  kRewriteResult,
+  kCleanUp,  ///< Cancels the job of a failed scan, and deletes the datasets that are no longer needed.
 
   kSaveStatus,
   kLoadScan,    ///< Reads the status of ScanStatus::name.
@@ -41,24 +41,6 @@ enum class Step {
   kDeleteReport,
   kRequestStop,
 };
-
-/// Begins a job's wait reason, and then the scan's warning, while a rank stays in the solver's own code.
-inline constexpr std::string_view kBlockedSolverPrefix = "the gang waits for user code";
-
-inline bool is_blocked_solver_warning(const std::string& warning) {
-  return warning.starts_with(kBlockedSolverPrefix);
-}
-
-/// Later scans do not wait for such a scan.
-inline bool has_blocked_solver(const ScanStatus& status) {
-  return std::ranges::any_of(status.warnings, is_blocked_solver_warning);
-}
-
-inline constexpr std::string_view kProvisionalResultPrefix = "the result is provisional";
-
-inline bool is_provisional_warning(const std::string& warning) {
-  return warning.starts_with(kProvisionalResultPrefix);
-}
 
 struct Operation {
   Step step = Step::kSaveRecord;
@@ -78,9 +60,9 @@ struct Outcome {
   int64_t position_file_time = 0;                ///< Of the same steps.
   uint64_t frame_count = 0;                      ///< Of kSealFrames.
   std::optional<uint64_t> distinct_frame_count;  ///< Of kCleanUp, if it had to read the frames.
-  bool is_job_retryable = false;                 ///< Of kWaitForJob. See ScanStatus::is_retryable.
+  bool is_job_retryable = false;                 ///< Of kWaitForJob. See StepState::kAwaitingRetry.
   ResultSummary result;                          ///< Of kDeliverResult. kSelectResultFile sets only its file.
-  std::string blocked_reason;                    ///< Of kWaitForJob; see kBlockedSolverPrefix.
+  std::optional<std::string> blocked_reason;     ///< Of kWaitForJob, which returns when that changes.
 
   /// Returns whether the operation must be repeated, because the cluster is unreachable or full.
   bool is_transient_failure() const {

@@ -11,7 +11,8 @@ void update_options_periods(const ControllerOptions& options, const GatewayRepor
   if (periods.empty() || periods.back().job_id != record.job_id)
     periods.push_back({.job_id = record.job_id,
                        .position_origin = options.position_origin,
-                       .options_digest = options.options_digest});
+                       .options_digest = options.options_digest,
+                       .skips_solver = options.skips_solver});
   if (periods.size() > kMaximumPeriodCount) periods.erase(periods.begin());
   for (const auto& [id, report] : reports) {
     if (report.job_id == record.job_id && periods.back().start_time == 0)

@@ -47,19 +47,20 @@ double get_streaming_seconds(const Extent& extent) {
 
 SeriesSummary summarize_series(const ScanStatus& scan) {
   const bool has_all_positions =
-      scan.result.is_delivered && !scan.result.frame_counts.rejected_by_reason.contains("no_position");
+      scan.result.is_delivered() && !scan.result.frame_counts.rejected_by_reason.contains("no_position");
   const bool has_start =
       std::ranges::any_of(scan.sources, [](const auto& entry) { return entry.second.has_start; });
-  SeriesSummary summary{
-      .scan_name = scan.name,
-      .number = scan.series.number,
-      .announced_frame_count = scan.announced_frame_count,
-      .lacks_limits = !has_start && !scan.has_end_message,
-      .assumed_frame_count = has_start ? 0 : scan.previous_frame_count,
-      .is_paired = scan.is_paired,
-      .stream_names = scan.position_stream_names,
-      .sample_count = scan.claimed_sample_count,
-      .lacks_positions = scan.position_stream_names.empty() ? scan.lacks_acquisition : !has_all_positions};
+  SeriesSummary summary{.scan_name = scan.name,
+                        .number = scan.series.number,
+                        .announced_frame_count = scan.announced_frame_count,
+                        .lacks_limits = !has_start && !scan.has_end_message,
+                        .assumed_frame_count = has_start ? 0 : scan.previous_frame_count,
+                        .is_paired = scan.is_pairing_decided(),
+                        .stream_names = scan.position_stream_names,
+                        .sample_count = scan.claimed_sample_count,
+                        .lacks_positions = scan.position_stream_names.empty()
+                                               ? scan.pairing_state == PairingState::kIncomplete
+                                               : !has_all_positions};
   for (const auto& [id, source] : scan.sources) {
     if (source.frames.is_empty()) continue;
     (source.socket_index == 0 ? summary.frames_by_gateway[id] : summary.further_frames)

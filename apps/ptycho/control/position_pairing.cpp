@@ -3,7 +3,7 @@
 namespace lockstep::ptycho {
 namespace {
 
-using enum PairingOutcome;
+using enum PairingState;
 using Chains = std::vector<const Chain*>;
 
 /// A PandABox holds no samples through a pause of this length.
@@ -38,13 +38,15 @@ double estimate_arrival_time(const Extent& extent, uint64_t first_index, uint64_
 bool may_join_two_acquisitions(const Series& series, const Chain& chain) {
   const Extent& frames = series.get_frames(chain.get_gateway_id());
   const Extent& samples = chain.samples;
-  const double scan_seconds = (samples.last_time - samples.first_time - samples.pause_seconds) *
-                              static_cast<double>(samples.end_index - samples.first_index) /
-                              static_cast<double>(std::max<uint64_t>(1, chain.received_count));
+  const double period_seconds = series.tolerance_seconds - kBufferingSeconds;
+  const double streaming_seconds = (samples.last_time - samples.first_time - samples.pause_seconds) *
+                                   static_cast<double>(samples.end_index - samples.first_index) /
+                                   static_cast<double>(std::max<uint64_t>(1, chain.received_count));
+  const double scan_seconds =
+      std::min(streaming_seconds, period_seconds * static_cast<double>(samples.end_index));
   const auto [low_index, high_index] = std::minmax(samples.pause_end_index, frames.pause_end_index);
   const uint64_t batch_size = chain.parts[0]->part.first_batch_size;
-  const double batch_seconds =
-      static_cast<double>(batch_size) * (series.tolerance_seconds - kBufferingSeconds);
+  const double batch_seconds = static_cast<double>(batch_size) * period_seconds;
   const bool is_shared_pause =
       frames.pause_seconds >= samples.pause_seconds / 2 &&
       high_index - low_index <= batch_size + frames.end_index / 10 &&
@@ -192,7 +194,9 @@ class SeriesPairer {
       if (is_head || is_tail) chains.push_back(chain);
     }
     std::ranges::sort(chains);
-    return check_length(chains, kPaired);
+    const bool is_short =
+        std::ranges::none_of(chains, [&](const Chain* chain) { return is_streamed(series_, *chain); });
+    return check_length(chains, is_short ? kPairedShortSeries : kPaired);
   }
 
   /// A backlog also arrives within the tolerance, so these must show no trace of any fault.
@@ -274,8 +278,8 @@ class SeriesPairer {
     return has_same_length && (has_same_timing || !evidence_.has_pandabox);
   }
 
-  std::optional<Pairing> check_length(const Chains& chains, PairingOutcome outcome) const {
-    Pairing pairing{outcome};
+  std::optional<Pairing> check_length(const Chains& chains, PairingState state) const {
+    Pairing pairing{state};
     Extent samples;
     for (const Chain* chain : chains) {
       samples.merge_extent(chain->samples);
@@ -301,7 +305,7 @@ class SeriesPairer {
                                     get_frame_count(series_), samples.end_index));
   }
 
-  Pairing make_failure(PairingOutcome outcome, std::string error) const {
+  Pairing make_failure(PairingState state, std::string error) const {
     std::multimap<double, std::string> names_by_distance;
     for (const Chain& chain : input_.chains) {
       if (!chain.is_available_to(series_)) continue;
@@ -310,7 +314,7 @@ class SeriesPairer {
                                   part->stream_name);
       }
     }
-    Pairing pairing{outcome, std::move(error)};
+    Pairing pairing{state, std::move(error)};
     for (const auto& [distance, name] : names_by_distance) {
       if (pairing.stream_names.size() < kNearestAcquisitionCount) pairing.stream_names.push_back(name);
     }

@@ -6,22 +6,16 @@
 
 namespace lockstep::ptycho {
 
-enum class PairingOutcome {
-  kPaired,
-  kPairedShortSeries,  ///< By arrival times, which a backlog of the position source could imitate.
-  kIncomplete,         ///< Positions that a gateway has yet to report could change this.
-  kRefused,
-  kContradicted,  ///< The streams that an earlier version has read are no longer usable.
-};
-
 struct Pairing {
-  PairingOutcome outcome = PairingOutcome::kPaired;
+  PairingState state = PairingState::kPaired;
   std::string error;  ///< Why the series has no positions.
   /// The series' acquisitions. After an error, the unclaimed ones that are nearest in time.
   std::vector<std::string> stream_names;
   uint64_t sample_count = 0;  ///< Of the stored parts among the series' acquisitions.
 
-  bool has_positions() const { return outcome <= PairingOutcome::kPairedShortSeries; }
+  bool has_positions() const {
+    return state == PairingState::kPaired || state == PairingState::kPairedShortSeries;
+  }
 };
 
 /// `series` must have ended. Returns nothing while messages that are still due can change the result, unless

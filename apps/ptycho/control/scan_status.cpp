@@ -6,6 +6,20 @@ namespace lockstep::ptycho {
 
 std::string ScanStatus::get_stream_name() const { return make_version_name(name, version); }
 
+ScanState ScanStatus::get_state() const {
+  using enum ScanState;
+  if (!is_finished()) return seal_time == 0 ? kReceiving : job_id == JobId() ? kQueued : kReconstructing;
+  if (!error.empty()) return kFailed;
+  if (job_id == JobId()) return kStored;
+  return result.file_error.empty() ? kSucceeded : kSolved;
+}
+
+std::string_view get_state_name(ScanState state) {
+  constexpr std::array kNames{"receiving", "queued", "reconstructing", "solved",
+                              "succeeded", "failed", "stored"};
+  return kNames.at(static_cast<size_t>(state));
+}
+
 void ScanStatus::merge_part(GatewayId gateway_id, uint32_t socket_index, const Part& part) {
   if (sources.empty()) {
     series = part.series;

@@ -32,15 +32,47 @@ struct FrameCounts {
   friend bool operator==(const FrameCounts&, const FrameCounts&) = default;
 };
 
+enum class ResultState {
+  kAbsent,
+  kProvisional,  ///< It lacks frames or positions that a gateway may hold.
+  kFinal,
+};
+
 struct ResultSummary {
-  bool is_delivered = false;
+  ResultState state = ResultState::kAbsent;
   FrameCounts frame_counts;
   std::vector<std::string> warnings;  ///< Includes ScanStatus::warnings.
+  std::string provisional_warning;    ///< A further one, in ResultState::kProvisional.
   std::string file;
+  std::string file_error;             ///< Why the file is absent or outdated. The controller retries it.
   double scan_to_result_seconds = 0;  ///< As in ScanResult.
+  double scan_to_file_seconds = 0;    ///< From the scan's end until its first file existed, or 0.
+
+  bool is_delivered() const { return state != ResultState::kAbsent; }
 
   friend bool operator==(const ResultSummary&, const ResultSummary&) = default;
 };
+
+/// Of the live positions of one version.
+enum class PairingState {
+  kUndecided,
+  kPaired,
+  kPairedShortSeries,  ///< By arrival times, which a backlog of the position source could imitate.
+  kIncomplete,         ///< Positions that a gateway has yet to report could change this.
+  kRefused,
+  kContradicted,  ///< The streams that an earlier version has read are no longer usable.
+};
+
+/// Of the steps of one version.
+enum class StepState {
+  kRunning,
+  kEndingBeforeRetry,  ///< The job has failed for lack of disk space or another resource.
+  kAwaitingRetry,
+  kFinished,
+};
+
+/// What users see. The names are those of `pipeline status`.
+enum class ScanState { kReceiving, kQueued, kReconstructing, kSolved, kSucceeded, kFailed, kStored };
 
 struct ScanStatus {
   std::string name;
@@ -54,6 +86,7 @@ struct ScanStatus {
   bool has_all_frames = false;  ///< One stored part has every announced frame.
   JobId options_job_id;         ///< The pipeline's job when the series began, or 0 if that is unknown.
   PositionOrigin position_origin = PositionOrigin::kFile;  ///< In the options of that job.
+  bool skips_solver = false;           ///< In the same options: frames and positions are only stored.
   bool has_lost_options = false;       ///< The cluster knows neither that job nor one with equal options.
   std::string previous_scan_name;      ///< Whose geometry replaces a lost start message.
   ArrivalOrder previous_scan_order;    ///< Of that scan.
@@ -68,31 +101,35 @@ struct ScanStatus {
   std::string error;
   std::vector<std::string> warnings;
   bool is_provisional = false;  ///< A gateway may hold input that this version lacks.
-  bool is_paired = false;       ///< This version has decided about its live positions.
+  PairingState pairing_state = PairingState::kUndecided;
   bool has_positions = false;
   std::vector<std::string> position_stream_names;  ///< Of the live positions that it has claimed.
   uint64_t claimed_sample_count = 0;               ///< Of those streams that were complete at the claim.
-  bool lacks_acquisition = false;      ///< The pairing failed because none fits or has enough samples.
-  bool is_short_series = false;        ///< See PairingOutcome::kPairedShortSeries.
-  bool has_pending_positions = false;  ///< It lacks positions that a gateway has yet to report.
+  bool has_pending_positions = false;              ///< It lacks positions that a gateway has yet to report.
   /// While it is provisional, the acquisitions that may be its own. They outlast the controller's record.
   std::vector<Acquisition> acquisitions;
   int64_t position_file_time = 0;  ///< Identifies the version of the series' own position file.
   bool is_queued = false;          ///< At the seal, earlier scans still needed the solver.
   bool follows_gateway_failure = false;
-  bool is_retryable = false;  ///< Its job failed for lack of disk space or another resource.
-  uint32_t retry_count = 0;   ///< Of the jobs that followed such a failure.
+  uint32_t retry_count = 0;  ///< Of the jobs that followed StepState::kAwaitingRetry.
   /// Saved before the file is written, so that a later controller writes the same file.
   std::string selected_result_file;
   ResultSummary result;
-  bool is_finished = false;  ///< The controller has nothing more to do for this version.
+  StepState step_state = StepState::kRunning;
+  /// Why its solver or its data make no progress. Later scans do not wait for such a scan.
+  std::string blocked_reason;
 
   // These describe the stream of this version, and are not stored.
   uint64_t frame_count = 0;  ///< Including duplicates.
   uint64_t size_bytes = 0;   ///< Of one replica.
   double creation_time = 0;
+  double age_seconds = 0;  ///< As in DatasetInfo.
   bool is_sealed = false;
 
+  ScanState get_state() const;
+  /// Returns whether this version has no running steps.
+  bool is_finished() const { return step_state >= StepState::kAwaitingRetry; }
+  bool is_pairing_decided() const { return pairing_state != PairingState::kUndecided; }
   /// Returns whether the controller has tried to reconstruct the scan.
   bool is_selected() const { return job_id != JobId() || !error.empty(); }
   /// Returns whether the frames of this version are complete and have a job.
@@ -105,6 +142,7 @@ struct ScanStatus {
   friend bool operator==(const ScanStatus&, const ScanStatus&) = default;
 };
 
+std::string_view get_state_name(ScanState state);
 /// Shortens the unique_id and replaces the characters that a scan's name does not allow.
 SeriesId normalize_series_id(const SeriesId& series);
 /// `generation` counts from 1, and distinguishes the series of a detector that repeats an identifier.

@@ -34,7 +34,7 @@ bool are_positions_pending(const std::optional<ScanStatus>& newest_scan, const G
   for (const Part& part : report.frames.parts | std::views::reverse) {
     if (!part.data.is_empty()) return lacks_acquisition(part.series, part.start_time, part.data.end_index);
   }
-  if (!newest_scan || newest_scan->is_paired || newest_scan->is_finished) return false;
+  if (!newest_scan || newest_scan->is_pairing_decided() || newest_scan->is_finished()) return false;
   Extent frames;
   for (const auto& [id, source] : newest_scan->sources) frames.merge_extent(source.frames);
   return !frames.is_empty() &&

@@ -37,7 +37,31 @@ Message encode_image(const SeriesId& id, uint64_t frame_index, const FrameView& 
   return message;
 }
 
-void sleep_until_unix_time(double time) { std::this_thread::sleep_for(from_seconds(time - get_unix_time())); }
+/// Measures the time in which this process did not run. A detector has no such pauses, so they must not count
+/// as time that a frame has spent in its queue. A sender that is merely too slow still drops frames.
+class PauseMeter {
+ public:
+  /// Call it after each step, which should have ended by the Unix time `expected_end_time` or at once.
+  void record_step(double expected_end_time = 0) {
+    constexpr double kMinimumPauseSeconds = 0.1;
+    const double now = get_unix_time();
+    const double delay_seconds = now - std::max(std::exchange(step_time_, now), expected_end_time);
+    if (delay_seconds > kMinimumPauseSeconds) pause_seconds_ += delay_seconds;
+  }
+
+  void sleep_until(double unix_time) {
+    const double seconds = unix_time - get_unix_time();
+    if (seconds > 0) pause_seconds_ = 0;  // The sender is on schedule again.
+    std::this_thread::sleep_for(from_seconds(seconds));
+    record_step(unix_time);
+  }
+
+  double get_pause_seconds() const { return pause_seconds_; }
+
+ private:
+  double step_time_ = get_unix_time();
+  double pause_seconds_ = 0;
+};
 
 class ZmqDetectorSocket final : public DetectorSocket {
  public:
@@ -86,7 +110,7 @@ class ZmqDetectorSocket final : public DetectorSocket {
     const bool is_v1 = options.version == StreamVersion::kV1;
     Message start = copy_parts(is_v1 ? encode_stream_v1_start(id, series.metadata)
                                      : std::vector{encode_stream_v2_start(id, series.metadata)});
-    sleep_until_unix_time(options.start_time);
+    pause_meter_.sleep_until(options.start_time);
     LOCKSTEP_RETURN_IF_ERROR(send_message(std::move(start)).status());
     SendReport report;
     for (const uint64_t frame_index : series.frame_indices) {
@@ -95,7 +119,7 @@ class ZmqDetectorSocket final : public DetectorSocket {
       const double due_time =
           is_paced ? options.start_time + static_cast<double>(frame_index + 1) / options.frames_per_second
                    : INFINITY;
-      if (is_paced) sleep_until_unix_time(due_time);
+      if (is_paced) pause_meter_.sleep_until(due_time);
       LOCKSTEP_ASSIGN_OR_RETURN(const bool is_sent,
                                 send_message(encode_image(id, frame_index, frame, options.version),
                                              due_time + kDetectorQueueSeconds));
@@ -140,7 +164,8 @@ class ZmqDetectorSocket final : public DetectorSocket {
   /// Returns false if no receiver has room for `message` before the Unix time `deadline`.
   Result<bool> send_message(Message message, double deadline = INFINITY) {
     return call_zmq("cannot send a message", [&]() -> Result<bool> {
-      while (get_unix_time() < deadline) {
+      for (pause_meter_.record_step(); get_unix_time() < deadline + pause_meter_.get_pause_seconds();
+           pause_meter_.record_step()) {
         LOCKSTEP_RETURN_IF_ERROR(check_interruption());
         if (zmq::send_multipart(socket_, message)) return true;
       }
@@ -152,6 +177,7 @@ class ZmqDetectorSocket final : public DetectorSocket {
   zmq::context_t context_;
   zmq::socket_t socket_;
   zmq::socket_t monitor_;
+  PauseMeter pause_meter_;
   int64_t receiver_count_ = 0;
   std::vector<std::byte> raw_buffer_;
   std::string compressed_buffer_;

@@ -83,12 +83,26 @@ Status OutputPreparer::update_connections(Client& client, const JobInfo& job) {
   return client.prepare_output(job.job_id, {static_cast<uint32_t>(job.stages.size() - 1)});
 }
 
+Status get_job_error(const JobInfo& job) {
+  constexpr size_t kMaximumOutputSizeBytes = 300;
+  std::string message = fmt::format("job {}: {}", job.job_id, job.error.message());
+  const std::vector<AttemptInfo>& attempts = job.stages.back().attempts;
+  // Of a user's program, the error has only the exit status.
+  if (!attempts.empty() && !attempts.back().log_tail.empty() &&
+      message.find("exited with") != std::string::npos) {
+    const std::string& output = attempts.back().log_tail;
+    message += fmt::format("; its output ends with {:?}",
+                           output.substr(output.size() - std::min(output.size(), kMaximumOutputSizeBytes)));
+  }
+  return {job.error.code(), message};
+}
+
 Result<JobInfo> wait_for_success(Client& client, JobId job_id, const JobObserver& observer) {
   OutputPreparer preparer;
   while (true) {
     LOCKSTEP_ASSIGN_OR_RETURN(JobInfo job, client.wait_for_job(job_id, kObservationInterval));
     if (job.state == JobState::kSucceeded) return job;
-    if (job.has_ended()) return job.error.with_context(fmt::format("job {}", job_id));
+    if (job.has_ended()) return get_job_error(job);
     LOCKSTEP_RETURN_IF_ERROR(check_interruption());
     if (observer) LOCKSTEP_RETURN_IF_ERROR(observer(job));
     LOCKSTEP_RETURN_IF_ERROR(preparer.update_connections(client, job));

@@ -43,4 +43,7 @@ JobObserver make_progress_observer(ProgressLine& line);
 /// Meanwhile, `client` connects to the workers that will hold the image.
 Result<JobInfo> wait_for_success(Client& client, JobId job_id, const JobObserver& observer = {});
 
+/// Returns why `job`, which has ended, did not succeed.
+Status get_job_error(const JobInfo& job);
+
 }  // namespace lockstep::ptycho

@@ -86,7 +86,8 @@ Status check_result_paths(const std::filesystem::path& path) {
 }
 
 Status write_result_files(const std::filesystem::path& path, const ScanResult& result,
-                          const std::string& command, const std::filesystem::path& picture_path) {
+                          const std::string& command, const std::filesystem::path& picture_path,
+                          const Settings& further_settings) {
   ResultProvenance provenance{command,
                               {{"source", result.scan.source},
                                {"job_id", std::to_string(result.scan.job_id.value)},
@@ -94,6 +95,7 @@ Status write_result_files(const std::filesystem::path& path, const ScanResult& r
                               result.warnings,
                               result.scan.user_metadata};
   provenance.configuration.insert(result.scan.settings.begin(), result.scan.settings.end());
+  provenance.configuration.insert(further_settings.begin(), further_settings.end());
   if (const std::optional<SeriesId>& series = result.scan.series) {
     provenance.configuration["series_id"] = std::to_string(series->number);
     if (!series->unique_id.empty()) provenance.configuration["series_unique_id"] = series->unique_id;

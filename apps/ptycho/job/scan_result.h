@@ -45,7 +45,8 @@ Status check_result_paths(const std::filesystem::path& path);
 
 /// Writes the result file at `path`, and its picture at `picture_path` or else at get_picture_path(path).
 Status write_result_files(const std::filesystem::path& path, const ScanResult& result,
-                          const std::string& command, const std::filesystem::path& picture_path = {});
+                          const std::string& command, const std::filesystem::path& picture_path = {},
+                          const Settings& further_settings = {});
 
 std::filesystem::path get_picture_path(std::filesystem::path result_path);
 

@@ -42,6 +42,7 @@ ControllerOptions make_controller_options(const PipelineOptions& options) {
           .concurrent_scan_count = options.concurrent_scan_count,
           .stops_after_first_scan = options.stops_after_first_scan,
           .has_pandabox = options.positions.starts_with("pandabox://"),
+          .skips_solver = options.reconstruction.user_code.skips_solver,
           .options_digest = options.options_digest};
 }
 

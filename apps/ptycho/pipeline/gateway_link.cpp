@@ -91,8 +91,8 @@ bool GatewayLink::awaits_positions(const ClusterView& view) {
   if (report.has_parts() && report.frames.parts.front().start_time <= view.stop_request_time) return true;
   return std::ranges::any_of(view.pipeline.controller.active_scan_names, [&](const std::string& name) {
     const Result<ScanStatus> scan = read_scan_status(*client_, name);
-    return !scan.ok() ||
-           (scan->start_time <= view.stop_request_time && !scan->is_paired && !scan->is_finished);
+    return !scan.ok() || (scan->start_time <= view.stop_request_time && !scan->is_pairing_decided() &&
+                          !scan->is_finished());
   });
 }
 

@@ -16,7 +16,7 @@ constexpr Duration kStopTimeout = std::chrono::seconds(5);
 /// Returns kDataLoss if a gateway failure explains a missing start message and no other series is in
 /// progress.
 Status check_start_messages(const std::vector<ScanStatus>& scans) {
-  const auto is_skipped = [](const ScanStatus& scan) { return scan.is_finished && !scan.is_selected(); };
+  const auto is_skipped = [](const ScanStatus& scan) { return scan.is_finished() && !scan.is_selected(); };
   if (!std::ranges::all_of(scans, is_skipped)) return {};
   const ScanStatus* largest_scan = nullptr;
   for (const ScanStatus& scan : scans) {
@@ -55,7 +55,7 @@ class LiveScanMonitor {
       // A new version has neither the job nor the error of the previous one.
       if (status.is_selected() || status.name == scan.status.name) {
         scan.status = status;
-      } else if (status.is_finished && skipped_scan_names_.insert(status.name).second) {
+      } else if (status.is_finished() && skipped_scan_names_.insert(status.name).second) {
         progress_.print_message(
             fmt::format("stored {} frames without a start message as {}", status.frame_count, status.name));
       }
@@ -68,7 +68,7 @@ class LiveScanMonitor {
       provisional_time_ = Clock::now();
     const bool awaits_gateway = is_provisional && Clock::now() <= provisional_time_ + kNextVersionTimeout;
     // A failed scan is reported only once its positions are stored, so that it can be reconstructed again.
-    if (scan.status.error.empty() ? scan.status.is_submitted() : scan.status.is_finished && !awaits_gateway)
+    if (scan.status.error.empty() ? scan.status.is_submitted() : scan.status.is_finished() && !awaits_gateway)
       return true;
     if (!awaits_gateway) LOCKSTEP_RETURN_IF_ERROR(check_start_messages(scans));
     LOCKSTEP_RETURN_IF_ERROR(check_unreachable_gateways(state, scans));
@@ -176,7 +176,7 @@ Result<bool> wait_for_next_version(Client& client, ScanStatus& scan, ProgressLin
   const TimePoint deadline = Clock::now() + timeout;
   LOCKSTEP_RETURN_IF_ERROR(wait_until([&]() -> Result<bool> {
     LOCKSTEP_ASSIGN_OR_RETURN(scan, read_scan_status(client, scan.name));
-    if (scan.version > version) return scan.is_submitted() || scan.is_finished;
+    if (scan.version > version) return scan.is_submitted() || scan.is_finished();
     if (!scan.is_provisional || Clock::now() > deadline) return true;
     progress.show_text("waiting for a gateway that may hold further frames");
     return false;

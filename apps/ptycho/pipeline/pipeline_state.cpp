@@ -1,6 +1,5 @@
 #include "ptycho/pipeline/pipeline_state.h"
 
-#include "ptycho/control/operations.h"
 #include "ptycho/control/record_encoding.h"
 
 namespace lockstep::ptycho {
@@ -27,6 +26,7 @@ void copy_stream_fields(const DatasetInfo& stream, ScanStatus& status) {
   status.frame_count = std::max(status.frame_count, stream.record_count);
   status.size_bytes = std::max(status.size_bytes, stream.size_bytes);
   status.creation_time = stream.creation_time;
+  status.age_seconds = stream.age_seconds;
   status.is_sealed = stream.is_sealed && stream.name == status.get_stream_name();
 }
 
@@ -99,6 +99,7 @@ std::vector<std::string> PipelineState::list_warnings() const {
     for (const std::string& warning : gateway.warnings)
       warnings.push_back(fmt::format("{}: {}", subject, warning));
   }
+  if (!controller.warning.empty()) warnings.push_back(controller.warning);
   return warnings;
 }
 
@@ -305,9 +306,9 @@ bool mark_if_provisional(const ScanStatus& status, ScanResult& result) {
       (frames.missing_indices.empty() && !frames.rejected_indices.contains("no_position")))
     return false;
   result.warnings.push_back(
-      fmt::format("{}: a gateway may hold the missing {}, and the scan is solved "
+      fmt::format("the result is provisional: a gateway may hold the missing {}, and the scan is solved "
                   "again if they arrive",
-                  kProvisionalResultPrefix, frames.missing_indices.empty() ? "positions" : "frames"));
+                  frames.missing_indices.empty() ? "positions" : "frames"));
   return true;
 }
 

@@ -6,7 +6,6 @@
 #include "ptycho/job/scan_settings.h"
 #include "ptycho/pipeline/live_scan.h"
 #include "ptycho/pipeline/scan_positions.h"
-#include "ptycho/pipeline/scan_result_file.h"
 #include "ptycho/pipeline/series_position_file.h"
 #include "ptycho/positions/position_source.h"
 
@@ -18,20 +17,30 @@ Status ignore_sealed_stream(Status status) {
   return status.code() == ErrorCode::kFailedPrecondition ? Status() : std::move(status);
 }
 
-/// Returns early, with `outcome.blocked_reason`, when the solver becomes blocked.
+/// Returns the job's wait reason if free slots cannot end that wait. The engine gives it only as text.
+std::string find_blocked_reason(const JobInfo& job) {
+  const size_t offset = job.wait_reason.find("the gang waits for user code");
+  if (offset != std::string::npos) return job.wait_reason.substr(offset);
+  const bool lacks_data = job.wait_reason.find("unreadable") != std::string::npos ||
+                          job.wait_reason.find("without an intact replica") != std::string::npos;
+  return lacks_data ? job.wait_reason : std::string();
+}
+
+/// Returns early, with `outcome.blocked_reason`, when the job becomes blocked or continues.
 Status wait_for_job(Client& client, const ScanStatus& status, Outcome& outcome) {
-  constexpr Duration kBlockedSolverDuration = std::chrono::seconds(15);
+  constexpr Duration kBlockedJobDuration = std::chrono::seconds(15);
   const JobId job_id = status.job_id;
-  TimePoint progress_time = Clock::now();
+  TimePoint change_time = Clock::now();
   JobInfo job;
   for (OutputPreparer preparer;;) {
     LOCKSTEP_ASSIGN_OR_RETURN(job, wait_for_job_or_interruption(client, job_id, std::chrono::seconds(1)));
     if (job.has_ended()) break;
-    const size_t reason_offset = job.wait_reason.find(kBlockedSolverPrefix);
-    if (reason_offset == std::string::npos || has_blocked_solver(status)) progress_time = Clock::now();
-    if (Clock::now() - progress_time >= kBlockedSolverDuration && reason_offset != std::string::npos) {
-      outcome.blocked_reason = job.wait_reason.substr(reason_offset);
-      return make_error(ErrorCode::kDeadlineExceeded, "job {}: {}", job_id, outcome.blocked_reason);
+    const std::string reason = find_blocked_reason(job);
+    if (reason.empty() == status.blocked_reason.empty()) change_time = Clock::now();
+    if (Clock::now() - change_time >= kBlockedJobDuration) {
+      outcome.blocked_reason = reason;
+      return make_error(ErrorCode::kDeadlineExceeded, "job {}: {}", job_id,
+                        reason.empty() ? "it continues" : reason);
     }
     LOCKSTEP_RETURN_IF_ERROR(preparer.update_connections(client, job));
   }
@@ -42,7 +51,7 @@ Status wait_for_job(Client& client, const ScanStatus& status, Outcome& outcome) 
       job.error.code() == ErrorCode::kResourceExhausted ||
       (job.error.code() == ErrorCode::kDataLoss && status.retry_count < kMaximumDataLossRetryCount);
   // The job's own code could make the controller repeat the wait.
-  return make_error(ErrorCode::kInternal, "job {}: {}", job_id, job.error.message());
+  return {ErrorCode::kInternal, get_job_error(job).message()};
 }
 
 /// Reads the frames, unless the gateways' reports show that no index repeats.
@@ -64,6 +73,11 @@ Result<uint64_t> count_distinct_frames(const StoredScan& scan, const ScanStatus&
     return Status();
   }));
   return indices.size();
+}
+
+void record_file(const Result<std::string>& path, ResultSummary& summary) {
+  (path.ok() ? summary.file : summary.file_error) = path.ok() ? *path : path.status().message();
+  if (!path.ok()) fmt::print(stderr, "{}\n", summary.file_error);
 }
 
 /// With full disks, a scan must still finish, so that it can be deleted.
@@ -92,7 +106,7 @@ Status ScanOperations::run_step(const Operation& operation, Outcome& outcome) {
     case Step::kStorePositions: {
       LOCKSTEP_ASSIGN_OR_RETURN(ScanDescription description, scan.read_description());
       LOCKSTEP_ASSIGN_OR_RETURN(const auto options, options_history_.load_options(status));
-      return store_positions(client_, *options, status, description, outcome);
+      return store_positions(client_, *options, position_files_, status, description, outcome);
     }
     case Step::kSealDescription:
       return ignore_not_found(client_.seal_stream(scan.get_description_name()));
@@ -103,17 +117,13 @@ Status ScanOperations::run_step(const Operation& operation, Outcome& outcome) {
     case Step::kSelectResultFile: {
       LOCKSTEP_ASSIGN_OR_RETURN(const auto options, options_history_.load_options(status));
       if (!options->output_directory.empty())
-        outcome.result.file = select_result_path(options->output_directory, status);
+        record_file(result_files_.select_path(options->output_directory, status), outcome.result);
       return {};
     }
     case Step::kDeliverResult:
       return deliver_result(status, outcome.result);
-    case Step::kFinalizeResult: {
-      Status result = finalize_result(status);
-      if (!result.ok())
-        fmt::print(stderr, "cannot write {} again: {}\n", status.result.file, result.message());
-      return result;
-    }
+    case Step::kRewriteResult:
+      return rewrite_result(status, outcome.result);
     case Step::kCleanUp:
       return clean_up(status, outcome);
     case Step::kSaveStatus:
@@ -178,9 +188,10 @@ Result<ScanDescription> ScanOperations::read_job_description(const ScanStatus& s
   if (status.position_origin == PositionOrigin::kFile) {
     // The control system may write the file of a series during or after the scan.
     if (!options.has_position_file_per_series()) {
-      LOCKSTEP_RETURN_IF_ERROR(store_positions(client_, options, status, description, outcome));
+      LOCKSTEP_RETURN_IF_ERROR(
+          store_positions(client_, options, position_files_, status, description, outcome));
     } else if (description.metadata.frame_count > 0) {
-      std::ignore = store_positions(client_, options, status, description, outcome);
+      std::ignore = store_positions(client_, options, position_files_, status, description, outcome);
     }
   }
   if (description.metadata.series) {
@@ -209,7 +220,7 @@ Status ScanOperations::submit_job(const Operation& operation, Outcome& outcome) 
   LOCKSTEP_ASSIGN_OR_RETURN(const auto options, options_history_.load_options(operation.scan));
   LOCKSTEP_ASSIGN_OR_RETURN(const ScanDescription description,
                             read_job_description(operation.scan, *options, outcome));
-  std::unique_lock lock(hdf5_mutex_);
+  std::unique_lock lock(get_hdf5_mutex());
   LOCKSTEP_ASSIGN_OR_RETURN(ReconstructionJob reconstruction,
                             make_reconstruction_job(client_, scan, description, options->reconstruction));
   lock.unlock();
@@ -245,7 +256,8 @@ Status ScanOperations::start_solver(const ScanStatus& status, const std::string&
     LOCKSTEP_ASSIGN_OR_RETURN(const bool is_active, is_job_active(client_, status.job_id));
     if (!is_active) return {};
     Result<Probe> previous = previous_scan_.read_probe(last_solved_name);
-    if (!previous.ok() && previous.status().code() != ErrorCode::kDeadlineExceeded) {
+    if (!previous.ok() &&
+        (previous.status().code() != ErrorCode::kDeadlineExceeded || !status.blocked_reason.empty())) {
       outcome.warning = "the previous scan's probe was not reused: " + previous.status().message();
       return {};
     }
@@ -262,32 +274,47 @@ Status ScanOperations::start_solver(const ScanStatus& status, const std::string&
 Status ScanOperations::deliver_result(const ScanStatus& status, ResultSummary& summary) {
   LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo job, client_.wait_for_job(status.job_id, Duration()));
   LOCKSTEP_ASSIGN_OR_RETURN(const SubmittedScan submitted, read_submitted_scan(client_, status));
-  LOCKSTEP_ASSIGN_OR_RETURN(ScanResult result, read_scan_result(client_, submitted, job));
-  mark_if_provisional(status, result);
-  const FrameAccounting& frames = result.solution.frame_accounting;
-  summary = {.is_delivered = true,
+  const auto result = std::make_shared<ScanResult>();
+  LOCKSTEP_ASSIGN_OR_RETURN(*result, read_scan_result(client_, submitted, job));
+  const FrameAccounting& frames = result->solution.frame_accounting;
+  summary = {.state = ResultState::kFinal,
              .frame_counts = count_frames(frames),
-             .warnings = result.warnings,
-             .scan_to_result_seconds = result.scan_to_result_seconds};
-  fmt::print("{}: {}; error {:.5f}; {:.1f} s after the scan\n", status.get_stream_name(),
-             describe_frame_counts(frames), result.solution.error, result.scan_to_result_seconds);
-  if (!status.selected_result_file.empty()) {
-    const std::lock_guard lock(hdf5_mutex_);
-    LOCKSTEP_ASSIGN_OR_RETURN(summary.file,
-                              write_scan_result_files(status, result, "lockstep pipeline " + options_.name,
-                                                      [this] { return store_.check_epoch(epoch_); }));
+             .warnings = result->warnings,
+             .scan_to_result_seconds = result->scan_to_result_seconds};
+  if (mark_if_provisional(status, *result)) {
+    summary.state = ResultState::kProvisional;
+    summary.provisional_warning = result->warnings.back();
   }
-  if (options_.reuses_probe) print_retention_error(previous_scan_.retain_probe(result.solution.probe));
+  fmt::print("{}: {}; error {:.5f}; {:.1f} s after the scan\n", status.get_stream_name(),
+             describe_frame_counts(frames), result->solution.error, result->scan_to_result_seconds);
+  if (!status.selected_result_file.empty()) LOCKSTEP_RETURN_IF_ERROR(write_files(status, result, summary));
+  if (options_.reuses_probe) print_retention_error(previous_scan_.retain_probe(result->solution.probe));
   return {};
 }
 
-Status ScanOperations::finalize_result(const ScanStatus& status) {
-  if (status.result.file.empty()) return {};
+Status ScanOperations::write_files(const ScanStatus& status, std::shared_ptr<const ScanResult> result,
+                                   ResultSummary& summary) {
+  Result<std::string> path = result_files_.write_temporary_files(status, std::move(result));
+  // A replaced controller must not rename its files.
+  LOCKSTEP_RETURN_IF_ERROR(store_.check_epoch(epoch_));
+  if (path.ok() && !path->empty()) path = result_files_.publish_files(status);
+  record_file(path, summary);
+  if (path.ok()) summary.scan_to_file_seconds = get_unix_time() - status.end_time;
+  return {};
+}
+
+Status ScanOperations::rewrite_result(const ScanStatus& status, ResultSummary& summary) {
+  if (status.selected_result_file.empty()) return {};
+  if (const Status directory = result_files_.check_directory(status); !directory.ok()) {
+    record_file(directory, summary);
+    return {};
+  }
   // The job's output may have expired.
-  LOCKSTEP_ASSIGN_OR_RETURN(ScanResult result, read_saved_result(client_, status));
-  const std::lock_guard lock(hdf5_mutex_);
-  return rewrite_scan_result_files(status, std::move(result), "lockstep pipeline " + options_.name,
-                                   [this] { return store_.check_epoch(epoch_); });
+  const auto result = std::make_shared<ScanResult>();
+  LOCKSTEP_ASSIGN_OR_RETURN(*result, read_saved_result(client_, status));
+  if (status.result.state == ResultState::kProvisional)
+    result->warnings.push_back(status.result.provisional_warning);
+  return write_files(status, result, summary);
 }
 
 Status ScanOperations::clean_up(const ScanStatus& status, Outcome& outcome) {
@@ -305,7 +332,7 @@ Status ScanOperations::clean_up(const ScanStatus& status, Outcome& outcome) {
       !options_.stops_after_first_scan)
     print_retention_error(previous_scan_.retain_metadata(status, description.metadata));
   LOCKSTEP_RETURN_IF_ERROR(mark_copied_acquisitions(client_, status, description));
-  if (!status.result.is_delivered) {
+  if (!status.result.is_delivered()) {
     LOCKSTEP_ASSIGN_OR_RETURN(outcome.distinct_frame_count, count_distinct_frames(scan, status));
   }
   // The earlier versions stay, because a backup of the metadata may have one of them as the latest.

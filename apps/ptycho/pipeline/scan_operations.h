@@ -1,12 +1,11 @@
 // Performs the controller's operations on the cluster.
 #pragma once
 
-#include <mutex>
-
 #include "ptycho/control/operations.h"
 #include "ptycho/pipeline/options_history.h"
 #include "ptycho/pipeline/pipeline_state.h"
 #include "ptycho/pipeline/previous_scan.h"
+#include "ptycho/pipeline/scan_result_file.h"
 
 namespace lockstep::ptycho {
 
@@ -35,7 +34,9 @@ class ScanOperations {
   Status submit_job(const Operation& operation, Outcome& outcome);
   Status start_solver(const ScanStatus& status, const std::string& last_solved_name, Outcome& outcome);
   Status deliver_result(const ScanStatus& status, ResultSummary& summary);
-  Status finalize_result(const ScanStatus& status);
+  Status write_files(const ScanStatus& status, std::shared_ptr<const ScanResult> result,
+                     ResultSummary& summary);
+  Status rewrite_result(const ScanStatus& status, ResultSummary& summary);
   Status record_series(const ScanStatus& status);
   Status clean_up(const ScanStatus& status, Outcome& outcome);
 
@@ -46,7 +47,8 @@ class ScanOperations {
   const uint64_t epoch_;
   OptionsHistory options_history_;
   PreviousScan previous_scan_;
-  std::mutex hdf5_mutex_;  ///< HDF5 is not thread-safe.
+  ResultFiles result_files_{"lockstep pipeline " + options_.name};
+  FileSystemWatchdog position_files_;
 };
 
 }  // namespace lockstep::ptycho

@@ -10,6 +10,7 @@
 namespace lockstep::ptycho {
 namespace {
 
+constexpr uint64_t kLargePositionFileSizeBytes = 20'000'000;
 constexpr char kCopyingScanKey[] = "scan/1";
 
 /// An unknown translation equals another unknown one.
@@ -23,9 +24,28 @@ uint64_t get_end_frame_index(const ScanStatus& status) {
   return frames.end_index;
 }
 
+struct PositionFile {
+  int64_t modification_time = 0;  ///< 0 for an absent file.
+  Result<std::vector<Translation>> translations;
+  bool has_changed = false;  ///< While it was read.
+};
+
+Result<PositionFile> read_timed_file(const std::filesystem::path& path,
+                                     std::optional<double> metres_per_unit) {
+  const auto read_file_time = [&]() -> int64_t {
+    std::error_code error;  // read_position_file reports an absent file.
+    const int64_t time = std::filesystem::last_write_time(path, error).time_since_epoch().count();
+    return error ? 0 : time;
+  };
+  PositionFile file{read_file_time(), read_position_file(path, metres_per_unit)};
+  file.has_changed = read_file_time() != file.modification_time;
+  return file;
+}
+
 /// Replaces the translations of `description` with those of the scan's file, which must continue them.
 /// Returns the value of ScanStatus::position_file_time.
-Result<int64_t> load_position_file(Client& client, const PipelineOptions& options, const ScanStatus& status,
+Result<int64_t> load_position_file(Client& client, const PipelineOptions& options,
+                                   FileSystemWatchdog& watchdog, const ScanStatus& status,
                                    ScanDescription& description) {
   if (options.positions.empty())
     return make_input_error(
@@ -34,20 +54,18 @@ Result<int64_t> load_position_file(Client& client, const PipelineOptions& option
         status.name);
   const std::filesystem::path path =
       replace_placeholder(options.positions, kSeriesPlaceholder, status.series.number);
-  const auto read_file_time = [&]() -> int64_t {
-    std::error_code error;  // read_position_file reports an absent file.
-    const int64_t time = std::filesystem::last_write_time(path, error).time_since_epoch().count();
-    return error || !options.has_position_file_per_series() ? 0 : time;
-  };
   const std::vector<Translation> earlier = std::exchange(description.translations, {});
-  const int64_t file_time = read_file_time();
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      PositionFile file,
+      watchdog.run_function(path.parent_path(), kLargePositionFileSizeBytes,
+                            std::bind_front(read_timed_file, path, options.position_stream.metres_per_unit)));
+  const int64_t file_time = options.has_position_file_per_series() ? file.modification_time : 0;
   if (file_time != 0)
     LOCKSTEP_RETURN_IF_ERROR(
         check_position_file_time(client, options, status, file_time).with_context(path.native()));
-  LOCKSTEP_ASSIGN_OR_RETURN(description.translations,
-                            read_position_file(path, options.position_stream.metres_per_unit));
+  LOCKSTEP_ASSIGN_OR_RETURN(description.translations, std::move(file.translations));
   const size_t count = description.translations.size();
-  if (read_file_time() != file_time ||
+  if (file.has_changed ||
       !have_equal_bits(earlier, std::span(description.translations).first(std::min(count, earlier.size()))))
     return make_input_error("{} has changed since the scan began to read it", path.native());
   if (!options.has_position_file_per_series() || status.seal_time == 0 ||
@@ -63,8 +81,8 @@ Result<int64_t> load_position_file(Client& client, const PipelineOptions& option
 
 }  // namespace
 
-Status store_positions(Client& client, const PipelineOptions& options, const ScanStatus& status,
-                       ScanDescription& description, Outcome& outcome) {
+Status store_positions(Client& client, const PipelineOptions& options, FileSystemWatchdog& watchdog,
+                       const ScanStatus& status, ScanDescription& description, Outcome& outcome) {
   ScanDescription loaded{{.frame_count = description.metadata.frame_count}, description.translations};
   int64_t file_time = 0;
   for (const std::string& name : status.position_stream_names) {
@@ -76,7 +94,7 @@ Status store_positions(Client& client, const PipelineOptions& options, const Sca
   const bool lacks_rows = options.has_position_file_per_series() && count < get_end_frame_index(status) &&
                           count != loaded.metadata.frame_count;
   if (status.position_origin == PositionOrigin::kFile && (count == 0 || lacks_rows)) {
-    LOCKSTEP_ASSIGN_OR_RETURN(file_time, load_position_file(client, options, status, loaded));
+    LOCKSTEP_ASSIGN_OR_RETURN(file_time, load_position_file(client, options, watchdog, status, loaded));
   }
   if (!have_equal_bits(loaded.translations, description.translations)) {
     const Status stored = StoredScan(client, status.get_stream_name())

@@ -1,5 +1,7 @@
 #include "ptycho/pipeline/scan_result_file.h"
 
+#include "ptycho/formats/files/file_io.h"
+#include "ptycho/formats/files/reader_process.h"
 #include "ptycho/formats/files/result_file.h"
 #include "utilities/exclusive_file.h"
 
@@ -62,38 +64,89 @@ Result<std::filesystem::path> rename_temporary_files(const ScanStatus& status) {
   return path;
 }
 
-}  // namespace
-
-std::filesystem::path select_result_path(const std::filesystem::path& directory, const ScanStatus& status) {
-  if (!status.result.file.empty()) return status.result.file;
-  uint32_t number = 1;
-  while (is_used_path(make_result_path(directory, status, number))) ++number;
-  return make_result_path(directory, status, number);
+std::filesystem::path get_directory(const ScanStatus& status) {
+  return std::filesystem::path(status.selected_result_file).parent_path();
 }
 
-Result<std::filesystem::path> write_scan_result_files(const ScanStatus& status, const ScanResult& result,
-                                                      const std::string& command,
-                                                      const std::function<Status()>& check_controller) {
-  std::error_code error;  // write_result_files reports a missing directory.
-  std::filesystem::create_directories(std::filesystem::path(status.selected_result_file).parent_path(),
-                                      error);
+Status create_directory(const ScanStatus& status) {
+  std::error_code error;  // check_output_path reports a missing directory.
+  std::filesystem::create_directories(get_directory(status), error);
+  return check_output_path(status.selected_result_file);
+}
+
+/// Holds the mutex only during the fork.
+Result<std::string> run_in_child_process(const std::function<Result<std::string>()>& function) {
+  std::unique_lock lock(get_hdf5_mutex());
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto process, ReaderProcess::start([&](uint64_t) {
+                              remove_processor_time_limit();
+                              return function();
+                            }));
+  lock.unlock();
+  process->send_request(0);
+  return process->receive_response();
+}
+
+Result<std::string> write_files(const ScanStatus& status, const ScanResult& result,
+                                const std::string& command) {
+  Settings settings;
+  if (status.is_finished() && status.result.file_error.empty()) {
+    if (!is_own_file(status.result.file, status)) return std::string();
+    if (const auto count = read_result_configuration(status.result.file, "attempt_count"); count.ok())
+      settings["attempt_count"] = *count;
+  }
+  LOCKSTEP_RETURN_IF_ERROR(create_directory(status));
   remove_temporary_files(status);
   const auto [result_path, picture_path] = get_temporary_paths(status, status.version);
-  const Status written = write_result_files(result_path, result, command, picture_path);
-  LOCKSTEP_RETURN_IF_ERROR(check_controller());
-  const Result<std::filesystem::path> path = written.ok() ? rename_temporary_files(status) : written;
-  if (path.ok()) return *path;
+  const Status written = write_result_files(result_path, result, command, picture_path, settings);
+  if (written.ok()) return result_path.native();
   remove_temporary_files(status);
-  // The result stays in the cluster, so a full output disk fails the scan instead of blocking the pipeline.
-  return Status(ErrorCode::kInternal, path.status().message());
+  return written;
 }
 
-Status rewrite_scan_result_files(const ScanStatus& status, ScanResult result, const std::string& command,
-                                 const std::function<Status()>& check_controller) {
-  if (!is_own_file(status.result.file, status)) return {};
-  if (const auto count = read_result_configuration(status.result.file, "attempt_count"); count.ok())
-    result.scan.settings["attempt_count"] = *count;
-  return write_scan_result_files(status, result, command, check_controller).status();
+}  // namespace
+
+std::mutex& get_hdf5_mutex() {
+  static std::mutex mutex;
+  return mutex;
+}
+
+Result<std::string> ResultFiles::select_path(const std::filesystem::path& directory,
+                                             const ScanStatus& status) {
+  if (!status.result.file.empty()) return status.result.file;
+  return watchdog_.run_function(directory, 0, [directory, status]() -> Result<std::string> {
+    uint32_t number = 1;
+    while (is_used_path(make_result_path(directory, status, number))) ++number;
+    return make_result_path(directory, status, number).native();
+  });
+}
+
+Status ResultFiles::check_directory(const ScanStatus& status) {
+  const auto check_access = [status]() -> Result<std::string> {
+    LOCKSTEP_RETURN_IF_ERROR(create_directory(status));
+    return std::string();
+  };
+  return watchdog_.run_function(get_directory(status), 0, check_access).status();
+}
+
+Result<std::string> ResultFiles::write_temporary_files(const ScanStatus& status,
+                                                       std::shared_ptr<const ScanResult> result) {
+  constexpr uint64_t kFileBytesPerPixel = 21;
+  const uint64_t size_bytes = kFileBytesPerPixel * result->solution.object.values.size();
+  return watchdog_.run_function(
+      get_directory(status), size_bytes, [status, result = std::move(result), command = command_] {
+        return run_in_child_process([&] { return write_files(status, *result, command); });
+      });
+}
+
+Result<std::string> ResultFiles::publish_files(const ScanStatus& status) {
+  return watchdog_.run_function(get_directory(status), 0, [status] {
+    return run_in_child_process([&]() -> Result<std::string> {
+      const Result<std::filesystem::path> path = rename_temporary_files(status);
+      if (path.ok()) return path->native();
+      remove_temporary_files(status);
+      return path.status();
+    });
+  });
 }
 
 }  // namespace lockstep::ptycho

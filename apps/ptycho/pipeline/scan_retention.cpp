@@ -16,7 +16,10 @@ Status delete_expired_scans(Client& client, const PipelineOptions& options) {
   LOCKSTEP_ASSIGN_OR_RETURN(const PipelineState state, PipelineStore(client, options.name).read_state());
   for (const ScanStatus& scan : scans) {
     const bool lacks_result = !options.positions.empty() && scan.job_id == JobId();
-    if (!scan.is_finished || !scan.error.empty() || lacks_result || scan.seal_time > expiry_time ||
+    // No deletion rests on one machine's clock, so the cluster's running time must agree.
+    if (!scan.is_finished() || !scan.error.empty() || lacks_result ||
+        scan.get_state() == ScanState::kSolved || scan.age_seconds < to_seconds(*options.retention) ||
+        scan.seal_time > expiry_time ||
         std::ranges::count(state.controller.active_scan_names, scan.name) > 0) {
       continue;
     }

@@ -3,7 +3,7 @@
 import {fetchResource} from "./api.js";
 import {createElement, formatNumber} from "./dom.js";
 
-const PLOT = {width: 380, height: 240, left: 62, right: 366, top: 14, bottom: 216};
+const PLOT = {width: 380, height: 240, left: 76, right: 366, top: 14, bottom: 216};
 
 // The latest image of each preview of the displayed page, by path.
 const imageCache = {fragment: null, entries: new Map()};

@@ -6,12 +6,14 @@ import {
   formatDuration, formatNumber, formatPercentage,
 } from "./dom.js";
 import {createMetricPlot, loadPreview} from "./figures.js";
-import {createPipelineLink, loadScanCounts} from "./pipeline_view.js";
+import {createPipelineLink, loadScanSummary} from "./pipeline_view.js";
 
 const PLOTTED_METRIC_PATTERN = /(error|loss)$/;
 const MAXIMUM_LOG_LINE_COUNT = 1000;
+const WARNING_PATTERN = /^warning: (.+)$/gm;
+const MAXIMUM_WARNING_COUNT = 10;
 
-function createSummary(job, scanCounts) {
+function createSummary(job, scan, warnings) {
   return createElement("section", {},
     createElement("h1", {}, `Job ${job.job_id}: ${job.name}`),
     createDefinitionList([
@@ -20,14 +22,16 @@ function createSummary(job, scanCounts) {
       ["Priority", job.priority],
       ["Slots", formatNumber(job.used_slot_count)],
       ["Duration", formatDuration((job.end_time || job.time) - job.submit_time)],
-      ...scanCounts,
+      ...scan?.counts ?? [],
     ]),
-    createPipelineLink(job),
+    scan?.link ?? createPipelineLink(job),
+    warnings.map((warning) => createElement("p", {class: "warning"}, warning)),
     job.wait_reason && createElement("p", {}, job.wait_reason),
     job.error && createElement("pre", {class: "failure"}, job.error));
 }
 
 function describeStageProgress(stage) {
+  if (stage.kind === "gang" && stage.state === "succeeded") return "output committed";
   if (stage.kind === "gang") return `round ${formatNumber(stage.acknowledged_round)} acknowledged`;
   return `${formatNumber(stage.succeeded_task_count)} succeeded, ${formatNumber(stage.retried_task_count)} retried`;
 }
@@ -41,11 +45,12 @@ function createStageList(job) {
 }
 
 /** Returns [label, intervals] pairs. An interval is [state, start time, end time or 0]. */
-function listTimelineRows(stage) {
+function listTimelineRows(job, stage) {
   if (stage.attempts.length === 0) {
     return [[stage.name, stage.start_time ? [[stage.state, stage.start_time, stage.end_time]] : []]];
   }
   return stage.attempts.map((attempt) => [`${stage.name}, attempt ${attempt.attempt_number}`, [
+    ...attempt.attempt_number === 1 ? [["waiting for input", job.submit_time, attempt.ready_time]] : [],
     ["waiting for slots", attempt.ready_time, attempt.allocation_time],
     [attempt.state, attempt.allocation_time, attempt.end_time],
     ["launching", attempt.allocation_time, attempt.allocation_time + attempt.wire_up_seconds],
@@ -66,12 +71,12 @@ function createTimeline(job) {
       },
     });
   };
-  const rows = job.stages.flatMap(listTimelineRows).map(([label, intervals]) =>
+  const rows = job.stages.flatMap((stage) => listTimelineRows(job, stage)).map(([label, intervals]) =>
     [createElement("div", {}, label), createElement("div", {class: "track"}, intervals.map(createBar))]);
   const ticks = [0, 0.25, 0.5, 0.75, 1].map((part) => createElement("span", {}, formatDuration(part * duration)));
   const axis = [createElement("div"), createElement("div", {class: "axis"}, ticks)];
   return createSection("Timeline", createElement("div", {class: "timeline"}, rows, axis),
-    createLegend(["waiting for slots", "launching", "running", "fenced", "committed"]));
+    createLegend(["waiting for input", "waiting for slots", "launching", "running", "fenced", "committed"]));
 }
 
 function createAttemptList(stage) {
@@ -107,27 +112,34 @@ function createLogChunk(job, chunk) {
     createElement("span", {class: chunk.is_standard_error ? "failure" : "muted"}, prefix), `${line}\n`]);
 }
 
-async function loadLogSection(job) {
+/** Returns the section, and the distinct warnings that the job has printed. */
+async function loadLog(job) {
   try {
     const {chunks} = await fetchJson(`jobs/${job.job_id}/logs`);
     const lines = chunks.flatMap((chunk) => createLogChunk(job, chunk)).slice(-MAXIMUM_LOG_LINE_COUNT);
     const text = createElement("pre", {}, lines.length > 0 ? lines : "No output.");
-    return createSection("Logs", createElement("div", {class: "log"}, text));
+    const warnings = chunks.filter((chunk) => chunk.is_standard_error)
+      .flatMap((chunk) => [...chunk.text.matchAll(WARNING_PATTERN)].map((match) => match[1]));
+    return {
+      section: createSection("Logs", createElement("div", {class: "log"}, text)),
+      warnings: [...new Set(warnings)].slice(-MAXIMUM_WARNING_COUNT),
+    };
   } catch (error) {
     if (error.status !== 403) throw error;
-    return createSection("Logs", createElement("span", {class: "muted"}, error.message));
+    return {section: createSection("Logs", createElement("span", {class: "muted"}, error.message)), warnings: []};
   }
 }
 
 export async function loadJobView(jobId) {
   const job = await fetchJson(`jobs/${jobId}`);
   const liveSections = await Promise.all(job.stages.map((stage, index) => loadLiveSection(job, stage, index)));
+  const [scan, log] = [await loadScanSummary(job), await loadLog(job)];
   return [
-    createSummary(job, await loadScanCounts(job)),
+    createSummary(job, scan, scan?.warnings.length > 0 ? scan.warnings : log.warnings),
     ...liveSections.filter((section) => section !== null),
     createStageList(job),
     createTimeline(job),
     ...job.stages.filter((stage) => stage.attempts.length > 0).map(createAttemptList),
-    await loadLogSection(job),
+    log.section,
   ];
 }

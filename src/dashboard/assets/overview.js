@@ -12,8 +12,11 @@ const HUE_STEP_DEGREES = 137.5;
 const MINIMUM_SEGMENT_FRACTION = 0.03;
 const MAXIMUM_ROW_COUNT = 200;
 
+// Outlasts the input element, so that the filter returns with the page.
+const filter = {text: ""};
+
 function matchesFilter(job) {
-  const text = document.getElementById("filter")?.value.toLowerCase() ?? "";
+  const text = filter.text.toLowerCase();
   return `${job.job_id} ${job.name} ${job.user} ${job.state}`.toLowerCase().includes(text);
 }
 
@@ -90,6 +93,7 @@ function createQueue({jobs, time}) {
 }
 
 function createJobList({jobs, time}) {
+  filter.text = document.getElementById("filter")?.value ?? filter.text;
   const rows = jobs.filter(matchesFilter).slice(-MAXIMUM_ROW_COUNT).map((job) => [
     createJobLink(job), job.user, createStateLabel(job.state), job.used_slot_count,
     new Date(job.submit_time * 1000).toLocaleString(),
@@ -98,7 +102,7 @@ function createJobList({jobs, time}) {
   const headings = ["Job", "User", "State", "Slots", "Submitted", "Duration"];
   const title = rows.length < jobs.length ? `Jobs (${rows.length} of ${jobs.length})` : "Jobs";
   return createSection(title,
-    createElement("input", {id: "filter", type: "search", placeholder: "Filter by name, user or state"}),
+    createElement("input", {id: "filter", type: "search", value: filter.text, placeholder: "Filter by name, user or state"}),
     createTable(headings, rows, "No jobs."));
 }
 

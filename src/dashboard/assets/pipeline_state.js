@@ -3,11 +3,11 @@
 
 import {fetchJson} from "./api.js";
 
-export async function listStreams(prefix) {
+export async function listStreams(prefix, options = {}) {
   const streams = [];
   let firstName = "";
   do {
-    const page = await fetchJson(`streams?${new URLSearchParams({prefix, first: firstName})}`);
+    const page = await fetchJson(`streams?${new URLSearchParams({prefix, first: firstName, ...options})}`);
     streams.push(...page.streams);
     firstName = page.next_name;
   } while (firstName !== "");
@@ -25,13 +25,13 @@ export function parseScans(streams) {
 export function countFrames(scan) {
   if (scan.result?.is_delivered) {
     const {expected, used, missing} = scan.result.frame_counts;
-    return {expected, stored: expected - missing, rejected: expected - missing - used, missing};
+    return {expected, used, stored: expected - missing, rejected: expected - missing - used, missing};
   }
   // record_count includes duplicates, and belongs to the stream of version 1.
   const stored = scan.distinct_frame_count || scan.record_count;
   const expected = scan.announced_frame_count || null;
-  const isFinal = scan.seal_time > 0 && expected !== null && (scan.distinct_frame_count > 0 || !(scan.version > 1));
-  return {expected, stored, rejected: null, missing: isFinal ? Math.max(0, expected - stored) : null};
+  const isFinal = scan.is_finished && expected !== null;
+  return {expected, stored, used: null, rejected: null, missing: isFinal ? Math.max(0, expected - stored) : null};
 }
 
 /** Returns null if the leader no longer has the job. */
@@ -44,10 +44,11 @@ export async function findJob(jobId) {
   }
 }
 
-function listGatewayProblems(report, isReachable) {
+function describeGateway(report, isReachable) {
   const subject = `the gateway on worker ${report.worker_id}`;
   const mayHoldMessages = report.is_capturing || report.frames.parts.length + report.positions.parts.length > 0;
   return {
+    label: !report.has_stopped && `worker ${report.worker_id}: ${getGatewayState(report, isReachable)}`,
     errors: [
       isReachable && report.forwarding_error && `${subject} keeps frames in its spool: ${report.forwarding_error}`,
       report.malformed_message_count > 0 &&
@@ -60,8 +61,15 @@ function listGatewayProblems(report, isReachable) {
   };
 }
 
-/** Returns null if `streams` has no state of the pipeline. */
-export async function loadPipelineState(pipelineName, streams) {
+function getGatewayState(report, isReachable) {
+  if (!isReachable) return "unreachable";
+  if (report.is_capturing) return report.is_connected ? "connected" : "connecting";
+  return report.is_leaving ? "leaving" : "standby";
+}
+
+/** Returns null if the viewer can read no state of the pipeline. */
+export async function loadPipelineState(pipelineName) {
+  const streams = await listStreams(`${pipelineName}/control/`);
   const listRecords = (kind) => streams
     .filter(({name, attributes}) => name.startsWith(`${pipelineName}/control/${kind}`) && "record/1" in attributes)
     .map(({name, attributes}) => [name, attributes["record/1"]]);
@@ -71,13 +79,14 @@ export async function loadPipelineState(pipelineName, streams) {
   const job = await findJob(jobId);
   const isRunning = job !== null && !job.end_time;
   // Both forms of a gateway's ID are rounded to the same double.
-  const gateways = listRecords("gateway-").map(([name, text]) => listGatewayProblems(
+  const gateways = listRecords("gateway-").map(([name, text]) => describeGateway(
     JSON.parse(text), !controller.unreachable_gateway_ids?.includes(Number(`0x${name.slice(-16)}`))));
   const errors = isRunning || controller.has_stopped ?
     [controller.error, ...gateways.flatMap((gateway) => gateway.errors)] : [job?.error];
   return {
     state: isRunning ? (controller.is_stopping ? "stopping" : "running") : "stopped",
     errors: errors.filter(Boolean),
-    warnings: gateways.flatMap((gateway) => gateway.warnings).filter(Boolean),
+    warnings: [...gateways.flatMap((gateway) => gateway.warnings), controller.warning].filter(Boolean),
+    gateways: isRunning ? gateways.map((gateway) => gateway.label).filter(Boolean) : [],
   };
 }

@@ -12,6 +12,13 @@ Hdf5Handle make_dataspace(const std::vector<hsize_t>& shape) {
   return Hdf5Handle(H5Screate_simple(static_cast<int>(shape.size()), shape.data(), nullptr));
 }
 
+/// HDF5_DRIVER in the environment could select a driver without a file descriptor.
+Hdf5Handle make_access_properties() {
+  Hdf5Handle properties(H5Pcreate(H5P_FILE_ACCESS));
+  H5Pset_fapl_sec2(properties.get());
+  return properties;
+}
+
 }  // namespace
 
 Status Hdf5Writer::write_file(const std::filesystem::path& path,
@@ -26,7 +33,7 @@ Status Hdf5Writer::write_file(const std::filesystem::path& path,
 }
 
 Hdf5Writer::Hdf5Writer(const std::filesystem::path& path)
-    : file_(check_result(H5Fcreate(path.c_str(), H5F_ACC_EXCL, H5P_DEFAULT, H5P_DEFAULT))),
+    : file_(check_result(H5Fcreate(path.c_str(), H5F_ACC_EXCL, H5P_DEFAULT, make_access_properties().get()))),
       link_properties_(H5Pcreate(H5P_LINK_CREATE)) {
   check_result(H5Pset_create_intermediate_group(link_properties_.get(), 1));
 }
@@ -115,6 +122,26 @@ void Hdf5Writer::write_dataset(const std::string& path, const Hdf5Handle& type,
                               link_properties_.get(), H5P_DEFAULT, H5P_DEFAULT)));
   check_result(H5Dwrite(dataset.get(), type.get(), H5S_ALL, H5S_ALL, H5P_DEFAULT, values));
   close_dataset(std::move(dataset));
+}
+
+uint64_t Hdf5Writer::allocate_dataset(const std::string& path, const Hdf5Handle& type,
+                                      const std::vector<hsize_t>& shape) {
+  const Hdf5Handle properties(H5Pcreate(H5P_DATASET_CREATE));
+  check_result(H5Pset_alloc_time(properties.get(), H5D_ALLOC_TIME_EARLY));
+  check_result(H5Pset_fill_time(properties.get(), H5D_FILL_TIME_NEVER));
+  Hdf5Handle dataset(
+      check_result(H5Dcreate2(file_.get(), path.c_str(), type.get(), make_dataspace(shape).get(),
+                              link_properties_.get(), properties.get(), H5P_DEFAULT)));
+  const haddr_t offset = H5Dget_offset(dataset.get());
+  check_result(offset == HADDR_UNDEF ? -1 : 0);
+  close_dataset(std::move(dataset));
+  return offset;
+}
+
+void Hdf5Writer::write_raw_data(const std::function<Status(int)>& write_bytes) {
+  void* handle = nullptr;
+  check_result(H5Fget_vfd_handle(file_.get(), H5P_DEFAULT, &handle));
+  if (status_.ok()) status_ = write_bytes(*static_cast<int*>(handle));
 }
 
 void Hdf5Writer::write_attribute(const std::string& path, const char* name, const std::vector<hsize_t>& shape,

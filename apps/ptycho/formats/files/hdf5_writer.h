@@ -36,6 +36,14 @@ class Hdf5Writer {
   void write_scalar(const std::string& path, Value value) {
     write_array(path, {}, &value);
   }
+  /// Creates a contiguous dataset for write_raw_data, and returns its offset in the file.
+  template <typename Value>
+  uint64_t allocate_array(const std::string& path, const std::vector<hsize_t>& shape) {
+    return allocate_dataset(path, make_hdf5_type<Value>(), shape);
+  }
+  /// Unless an error has occurred, passes the file's descriptor to `write_bytes`, which may fill the
+  /// allocated arrays from several threads.
+  void write_raw_data(const std::function<Status(int)>& write_bytes);
   void write_quantity(const std::string& path, double value, const std::string& units);
   void write_text(const std::string& path, const std::string& text);
   void write_text_list(const std::string& path, const std::vector<std::string>& texts);
@@ -59,6 +67,8 @@ class Hdf5Writer {
   hid_t check_result(hid_t result);
   void write_dataset(const std::string& path, const Hdf5Handle& type, const std::vector<hsize_t>& shape,
                      const void* values);
+  uint64_t allocate_dataset(const std::string& path, const Hdf5Handle& type,
+                            const std::vector<hsize_t>& shape);
   void write_attribute(const std::string& path, const char* name, const std::vector<hsize_t>& shape,
                        const char* const* texts);
 

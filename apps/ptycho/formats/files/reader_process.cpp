@@ -130,6 +130,11 @@ void restart_processor_time_limit(uint64_t size_bytes) {
   setitimer(ITIMER_PROF, &timer, nullptr);
 }
 
+void remove_processor_time_limit() {
+  const itimerval timer{};
+  if (std::exchange(is_reader_process, false)) setitimer(ITIMER_PROF, &timer, nullptr);
+}
+
 void allow_time_for_file(uint64_t size_bytes) {
   constexpr uint64_t kCompressionRatio = 10;
   if (!is_reader_process) return;

@@ -42,6 +42,9 @@ class ReaderProcess {
 /// decompress `size_bytes`. Waiting for slow storage or for a core does not count.
 void restart_processor_time_limit(uint64_t size_bytes = 0);
 
+/// In a ReaderProcess, ends the limit for a handler that reads no file with HDF5 itself.
+void remove_processor_time_limit();
+
 /// Raises every later limit, because one call can decompress a large part of a file with this size.
 void allow_time_for_file(uint64_t size_bytes);
 

@@ -4,6 +4,7 @@
 
 #include "ptycho/formats/files/file_io.h"
 #include "ptycho/formats/files/hdf5_writer.h"
+#include "ptycho/formats/files/object_arrays.h"
 #include "ptycho/formats/files/reader_process.h"
 #include "ptycho/formats/files/scan_layout.h"
 #include "ptycho/formats/files/user_metadata_file.h"
@@ -13,8 +14,6 @@ namespace lockstep::ptycho {
 namespace {
 
 constexpr int32_t kResultFormatVersion = 1;
-/// A pixel counts as scanned if its illumination exceeds this fraction of the probe's peak intensity.
-constexpr float kScannedIlluminationFraction = 0.1F;
 
 void write_axis(const std::string& path, hsize_t size, double first_pixel, double pixel_size,
                 Hdf5Writer& writer) {
@@ -30,11 +29,11 @@ struct ImageGroup {
   std::string path;
   std::string title;
   std::vector<hsize_t> shape;
-  const Complex* values;
   Position origin;
 };
 
-void write_image_group(const ImageGroup& image, const ScanGeometry& geometry, Hdf5Writer& writer) {
+void write_image_group(const ImageGroup& image, const ScanGeometry& geometry,
+                       const std::function<void(const std::string&)>& write_data, Hdf5Writer& writer) {
   std::vector<const char*> axes(image.shape.size() - 2, ".");
   axes.insert(axes.end(), {"row_coords", "col_coords"});
   writer.create_group(image.path, "NXdata");
@@ -43,7 +42,7 @@ void write_image_group(const ImageGroup& image, const ScanGeometry& geometry, Hd
   writer.set_list_attribute(image.path, "axes", axes);
   writer.write_text(image.path + "/title", image.title);
   writer.write_text(image.path + "/data_space", "real");
-  writer.write_array(image.path + "/data", image.shape, image.values);
+  write_data(image.path + "/data");
   writer.set_attribute(image.path + "/data", "interpretation", "image");
   write_axis(image.path + "/row_coords", image.shape[image.shape.size() - 2], image.origin.row,
              geometry.object_pixel_height, writer);
@@ -51,38 +50,6 @@ void write_image_group(const ImageGroup& image, const ScanGeometry& geometry, Hd
              writer);
   writer.write_quantity(image.path + "/y_pixel_size", geometry.object_pixel_height, "m");
   writer.write_quantity(image.path + "/x_pixel_size", geometry.object_pixel_width, "m");
-}
-
-/// Returns the sum of `probe_intensity` over the used frames, at their nearest whole-pixel positions.
-std::vector<float> compute_illumination(const SolverResult& result, std::span<const float> probe_intensity) {
-  const ComplexImage& object = result.object;
-  const auto [height, width] = result.probe.shape;
-  std::vector<float> illumination(object.values.size());
-  for (const Position position : result.positions) {
-    const size_t top = std::clamp<int64_t>(std::llround(position.row), 0, object.height - height);
-    const size_t left = std::clamp<int64_t>(std::llround(position.column), 0, object.width - width);
-    for (size_t row = 0; row < height; ++row) {
-      float* sums = &illumination[(top + row) * object.width + left];
-      std::transform(sums, sums + width, &probe_intensity[row * width], sums, std::plus());
-    }
-  }
-  return illumination;
-}
-
-/// Writes the real-valued arrays that have the object's shape.
-void write_object_maps(const std::string& group_path, const SolverResult& result, Hdf5Writer& writer) {
-  const auto write_map = [&](const char* name, const auto& inputs, auto convert_value) {
-    std::vector<decltype(convert_value(inputs[0]))> values(inputs.size());
-    std::ranges::transform(inputs, values.begin(), convert_value);
-    writer.write_array(group_path + name, {result.object.height, result.object.width}, values.data());
-  };
-  write_map("/amplitude", result.object.values, [](Complex value) { return std::abs(value); });
-  write_map("/phase", result.object.values, [](Complex value) { return std::arg(value); });
-  const std::vector<float> probe_intensity = compute_probe_intensity(result.probe);
-  const std::vector<float> illumination = compute_illumination(result, probe_intensity);
-  const float threshold = kScannedIlluminationFraction * std::ranges::max(probe_intensity);
-  write_map("/obj_illumination", illumination, [](float value) { return value; });
-  write_map("/mask", illumination, [&](float value) { return uint8_t{value > threshold}; });
 }
 
 /// A user may have added frames to a result.
@@ -202,15 +169,12 @@ Status write_result_file(const std::filesystem::path& path, const SolverResult& 
     writer.write_quantity(is_assumed ? "/entry_1/assumed_wavelength" : "/entry_1/wavelength",
                           geometry.wavelength, "m");
     write_image_group(
-        {"/entry_1/result_1", "object", {object.height, object.width}, object.values.data(), result.origin},
-        geometry, writer);
-    write_image_group({"/entry_1/result_2",
-                       "probe",
-                       {probe.mode_count, probe.shape.height, probe.shape.width},
-                       probe.values.data(),
-                       probe_origin},
-                      geometry, writer);
-    write_object_maps("/entry_1/result_1", result, writer);
+        {"/entry_1/result_1", "object", {object.height, object.width}, result.origin}, geometry,
+        [&](const std::string&) { write_object_arrays("/entry_1/result_1", result, writer); }, writer);
+    const std::vector<hsize_t> probe_shape{probe.mode_count, probe.shape.height, probe.shape.width};
+    write_image_group(
+        {"/entry_1/result_2", "probe", probe_shape, probe_origin}, geometry,
+        [&](const std::string& name) { writer.write_array(name, probe_shape, probe.values.data()); }, writer);
     writer.create_soft_link("/entry_1/data_1", "/entry_1/result_1");
     writer.create_group("/entry_1/sample_1", "NXsample");
     write_user_metadata(provenance.user_metadata, writer);

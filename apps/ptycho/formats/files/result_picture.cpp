@@ -33,34 +33,30 @@ std::pair<uint32_t, uint32_t> get_scanned_range(std::span<const Position> positi
   return {static_cast<uint32_t>(begin), static_cast<uint32_t>(end)};
 }
 
-ComplexImage crop_scanned_area(const SolverResult& result) {
+Rectangle find_scanned_area(const SolverResult& result) {
   const ComplexImage& object = result.object;
   const auto [top, bottom] =
       get_scanned_range(result.positions, &Position::row, result.probe.shape.height, object.height);
   const auto [left, right] =
       get_scanned_range(result.positions, &Position::column, result.probe.shape.width, object.width);
-  ComplexImage area{bottom - top, right - left};
-  for (size_t row = top; row < bottom; ++row) {
-    const Complex* values = &object.values[row * object.width];
-    area.values.insert(area.values.end(), values + left, values + right);
-  }
-  return area;
+  return {top, left, bottom - top, right - left};
 }
 
-/// Each pixel of the result is the mean of the pixels of `image` that it covers.
-ComplexImage resample_image(const ComplexImage& image, uint32_t height, uint32_t width) {
+/// Each pixel of the result is the mean of the pixels of `area` that it covers.
+ComplexImage resample_image(const ComplexImage& image, const Rectangle& area, uint32_t height,
+                            uint32_t width) {
   const auto get_source_range = [](size_t index, size_t size, size_t source_size) {
     const size_t begin = index * source_size / size;
     return std::pair(begin, std::max(begin + 1, (index + 1) * source_size / size));
   };
   ComplexImage resampled{height, width};
   for (size_t row = 0; row < height; ++row) {
-    const auto [top, bottom] = get_source_range(row, height, image.height);
+    const auto [top, bottom] = get_source_range(row, height, area.row_count);
     for (size_t column = 0; column < width; ++column) {
-      const auto [left, right] = get_source_range(column, width, image.width);
+      const auto [left, right] = get_source_range(column, width, area.column_count);
       Complex sum;
       for (size_t source_row = top; source_row < bottom; ++source_row) {
-        const Complex* values = &image.values[source_row * image.width];
+        const Complex* values = &image.values[(area.row + source_row) * image.width + area.column];
         sum = std::accumulate(values + left, values + right, sum);
       }
       resampled.values.push_back(sum / static_cast<float>((bottom - top) * (right - left)));
@@ -80,13 +76,15 @@ struct PanelLayout {
 };
 
 PanelLayout make_panel_layout(const SolverResult& result, const ScanGeometry& geometry) {
-  const ComplexImage area = crop_scanned_area(result);
+  const Rectangle area = find_scanned_area(result);
+  const auto height = static_cast<double>(area.row_count);
+  const auto width = static_cast<double>(area.column_count);
   const double aspect_ratio = geometry.object_pixel_height / geometry.object_pixel_width;
-  const double side = std::max<double>(area.width, area.height * aspect_ratio);
+  const double side = std::max(width, height * aspect_ratio);
   const double zoom = side < kMinimumPanelSide ? std::ceil(kMinimumPanelSide / side)
                                                : 1 / std::ceil(side / kMaximumPanelSide);
   const auto scale_side = [&](double size) { return static_cast<uint32_t>(std::max(1.0, size * zoom)); };
-  return {resample_image(area, scale_side(area.height * aspect_ratio), scale_side(area.width)),
+  return {resample_image(result.object, area, scale_side(height * aspect_ratio), scale_side(width)),
           geometry.object_pixel_width / zoom, 1 + scale_side(side) / kMinimumPanelSide};
 }
 
