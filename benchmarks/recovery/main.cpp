@@ -163,6 +163,7 @@ int run_command(int argument_count, char** arguments) {
   app.add_option("--faults", options.fault_count)->check(CLI::PositiveNumber);
   app.add_option("--fault", options.fault, "Kill a worker, pause one, or kill a rank")
       ->check(CLI::IsMember({"kill", "pause", "rank"}));
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);
   CLI11_PARSE(app, argument_count, arguments);
   const Status status = run_on_new_cluster(options);
   if (!status.ok()) fmt::print(stderr, "{}\n", status.to_string());

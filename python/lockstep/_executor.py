@@ -21,6 +21,7 @@ from ._mpi_import import EarlyForkFinder, copy_rank_environment, finalize_mpi
 from ._open_gang import Failure, capture_failure
 from ._plan import StageCode
 from ._random_generators import seed_global_generators
+from ._warm_template import request_template, serve_if_template
 
 StageFunction = Callable[[Any], None]  # Receives a _native.Task or a _native.Gang.
 
@@ -64,6 +65,7 @@ def load_stages(program_directory: Path) -> StageFunction:
 
 def serve_function(load_function: Callable[[Path], StageFunction]) -> None:
     """Load the job's code, and with it the imports, once; the ranks of a node then fork from this process."""
+    serve_if_template(MODULES_FILE_NAME)
     program_directory = Path(os.environ["LOCKSTEP_PROGRAM_DIRECTORY"])
     assert isinstance(sys.stdout, io.TextIOWrapper)
     sys.stdout.reconfigure(line_buffering=True)
@@ -81,6 +83,8 @@ def serve_function(load_function: Callable[[Path], StageFunction]) -> None:
             # A rank that resumes from a checkpoint must not repeat the numbers of its first rounds.
             seed_global_generators(secrets.randbits(128), ())
         failure = load_failure or capture_failure(lambda: functions[0](context))
+        if isinstance(context, _native.Gang):
+            request_template(context)
         return failure or (capture_failure(finalize_mpi) if isinstance(context, _native.Gang) else None)
 
     _native.serve_functions(run_stage, os.fork)

@@ -31,6 +31,9 @@ class Operator:
     reserves_slots: bool = False
     minimum_rank_count: int = 0
     replaces_stragglers: bool = False
+    is_batched: bool = False
+    defers_slots: bool = False
+    producer_slot_count: int = 1
     rank_resources: _native.RankResources | None = None
     is_raw: bool = False  # The records are bytes, and are stored as they are.
     command: Sequence[str] = ()  # A program that runs instead of `function`.
@@ -107,6 +110,7 @@ class Plan:
             _native.Input(
                 parent.location if isinstance(parent, Source) else self._add_operator(parent),
                 index >= len(operator.parents),
+                operator.is_batched,
             )
             for index, parent in enumerate(parents)
         ]

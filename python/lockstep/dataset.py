@@ -135,6 +135,9 @@ class Dataset(Generic[T]):
         reserves_slots: bool = False,
         minimum_rank_count: int | None = None,
         replaces_stragglers: bool = False,
+        is_batched: bool = False,
+        defers_slots: bool = False,
+        producer_slot_count: int = 1,
         cores_per_rank: int = 1,
         gpus_per_rank: int = 0,
         memory_per_rank: int = 0,
@@ -145,10 +148,14 @@ class Dataset(Generic[T]):
         partitions. With `reserves_slots`, the slots are reserved while the input is still being produced.
         An attempt may have only `minimum_rank_count` ranks if healthy workers are short. With
         `replaces_stragglers`, the gang restarts from its checkpoint without a slow worker if that saves time.
+        With `is_batched`, the gang reads its input while that grows, and holds `producer_slot_count` more
+        slots for the input's tasks. With `defers_slots` too, it takes its slots only at the input's end.
         Each rank holds `cores_per_rank` slots, `gpus_per_rank` GPUs and `memory_per_rank` bytes.
         """
         if minimum_rank_count is not None:
             check_positive("minimum_rank_count", minimum_rank_count)
+        if is_batched and partitioner is not None:
+            raise ValueError("partitioner and is_batched exclude each other; use Gang.read_batch")
         is_raw = self._node.is_raw
 
         def run_rank(context: _native.Gang, records: Iterator[Any]) -> None:
@@ -173,6 +180,9 @@ class Dataset(Generic[T]):
             reserves_slots=reserves_slots,
             minimum_rank_count=minimum_rank_count or 0,
             replaces_stragglers=replaces_stragglers,
+            is_batched=is_batched,
+            defers_slots=defers_slots,
+            producer_slot_count=producer_slot_count,
             rank_resources=_make_rank_resources(cores_per_rank, gpus_per_rank, memory_per_rank),
         )
         return Dataset(self._client, operator, rank_count)

@@ -11,9 +11,11 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from . import _native
+from ._input_batches import InputBatches
 from ._loop_state import LoopState
 from ._resumed_output import ResumedOutput
-from ._serialization import deserialize_records, deserialize_value, serialize_records, serialize_value
+from ._retained_arrays import RetainedArrays
+from ._serialization import deserialize_value, serialize_records, serialize_value
 from ._tensors import view_array
 from .collectives import Array, Collectives, Reduction, RegionArray, RegionPlan, Request
 from .errors import FailedPreconditionError, InvalidArgumentError
@@ -35,7 +37,7 @@ def get_current_gang() -> "Gang | None":
     return _open_gangs[-1] if _open_gangs else None
 
 
-class Gang(Collectives[Array]):
+class Gang(Collectives[Array], InputBatches, RetainedArrays):
     """Valid until the gang function ends. Not thread-safe.
 
     `start` has the asynchronous form of each collective: gang.start.allreduce(values).wait().
@@ -44,6 +46,7 @@ class Gang(Collectives[Array]):
     def __init__(self, context: _native.Gang, is_forked: bool = True) -> None:
         communicator = context.communicator
         super().__init__(communicator.rank, communicator.rank_count, self._run_collective)
+        RetainedArrays.__init__(self)
         self.start = Collectives(self.rank, self.rank_count, self._start_collective)
         self.job_id = context.job_id
         self.attempt_number = context.attempt_number
@@ -169,6 +172,7 @@ class Gang(Collectives[Array]):
         *,
         checkpoint_interval: int = 10,
         maximum_pending_count: int = 1,
+        get_consumed_batch_count: Callable[[], int] = lambda: 0,
     ) -> Iterator[int]:
         """Yield the numbers of the remaining rounds, from 1 to `round_count`, or without end for None.
 
@@ -176,16 +180,17 @@ class Gang(Collectives[Array]):
         every `checkpoint_interval`-th round, so each record appears once. Collective, once in each attempt.
 
         A state is a dict or an object with attributes, whose entries the rounds change or replace.
-        `shared_state` is equal on all ranks.
+        `shared_state` is equal on all ranks. `get_consumed_batch_count` is for save_checkpoint's argument.
         """
         for name, value in (("round_count", round_count or 0), ("checkpoint_interval", checkpoint_interval)):
             if value < 0:
                 raise ValueError(f"{name} must be at least 0, not {value}")
         shared, own = LoopState("shared_state", shared_state), LoopState("rank_state", rank_state)
 
-        def get_state() -> tuple[bytes, bytes]:
+        def get_state() -> tuple[bytes, bytes, list[int]]:
             snapshot = None if rank_state is None else own.take_snapshot()
-            return self._serialize_states(shared.take_snapshot() if self.rank == 0 else None, snapshot)
+            contents = self._serialize_states(shared.take_snapshot() if self.rank == 0 else None, snapshot)
+            return *contents, [get_consumed_batch_count()]
 
         def restore_state() -> None:
             shared_snapshot, own_snapshot = self._read_states()
@@ -207,6 +212,23 @@ class Gang(Collectives[Array]):
 
         return iter(start_next_round, None)
 
+    def iterate_batches(
+        self, shared_state: object = None, rank_state: object = None, *, checkpoint_interval: int = 1,
+        is_raw: bool = False,
+    ) -> Iterator[Iterator[Any]]:
+        """Like iterate_rounds, with one round for each batch of the input. Yields this rank's records of it.
+
+        A checkpoint consumes its batches, so each record enters the states and the output exactly once.
+        """
+        batch_count = 0
+        for batch_count in self.iterate_rounds(
+            None, shared_state, rank_state, checkpoint_interval=checkpoint_interval,
+            get_consumed_batch_count=lambda: batch_count,
+        ):
+            if (records := self.read_batch(batch_count - 1, is_raw=is_raw)) is None:
+                return
+            yield records
+
     def save_checkpoint(
         self,
         round_number: int,
@@ -214,18 +236,20 @@ class Gang(Collectives[Array]):
         rank_state: object = None,
         *,
         maximum_pending_count: int = 1,
+        consumed_batch_count: int = 0,
     ) -> None:
         """Copy the state, and commit it in the background. Collective.
 
         `round_number` starts at 1 or more and increases. `shared_state` is equal on all ranks, and is stored
         once. The call first waits until fewer than `maximum_pending_count` (1 to 4) commits are pending.
         The checkpoint includes the records that the ranks have yielded or written so far.
+        No retry reads the first `consumed_batch_count` batches of the input.
         """
         self._flush_output()
         self._resumed_output.handle_save(int(round_number))
         self._context.set_annotation(self._resumed_output.make_annotation(is_idle=False))
         contents = self._serialize_states(shared_state, rank_state)
-        self._context.save_checkpoint(round_number, *contents, maximum_pending_count)
+        self._context.save_checkpoint(round_number, *contents, maximum_pending_count, consumed_batch_count)
 
     def wait_for_checkpoint(self) -> None:
         """Return when the latest save_checkpoint is acknowledged."""
@@ -257,13 +281,7 @@ class Gang(Collectives[Array]):
             reader = self._context.open_partitions(0, self._assigned_partitions)
         else:
             reader = self._context.open_input(input_index)
-
-        def read_record() -> bytes | None:
-            self._get_handles()
-            return next(reader, None)
-
-        records = iter(read_record, None)
-        return records if is_raw else deserialize_records(records)
+        return self._read_records(reader, is_raw)
 
     def write_output(self, records: Iterable[Any], *, is_raw: bool = False) -> None:
         """Append to this rank's partition of the stage output, which is committed when all ranks succeed."""

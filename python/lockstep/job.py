@@ -68,6 +68,8 @@ def _build_stage(planned: PlannedStage, python: _native.Program, options: JobOpt
     stage.reserves_slots = last_operator.reserves_slots
     stage.minimum_rank_count = last_operator.minimum_rank_count
     stage.replaces_stragglers = last_operator.replaces_stragglers
+    stage.defers_slots = last_operator.defers_slots
+    stage.producer_slot_count = last_operator.producer_slot_count
     if last_operator.rank_resources:
         stage.rank_resources = last_operator.rank_resources
     if options.max_user_failures is not None:

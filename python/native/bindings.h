@@ -17,6 +17,8 @@ void bind_jobs(py::module_& module);
 void bind_client(py::module_& module);
 void bind_records(py::module_& module);
 void bind_runtime(py::module_& module);
+void bind_gang_data(py::module_& module);
+void bind_warm_template(py::module_& module);
 void bind_collectives(py::module_& module);
 void bind_dlpack(py::module_& module);
 

@@ -24,7 +24,7 @@ void bind_definitions(py::module_& module) {
   py::class_<StreamSource>(module, "StreamSource").def(py::init<std::string>());
   py::class_<UploadedDataset>(module, "UploadedDataset")
       .def(py::init<decltype(UploadedDataset::partitions)>());
-  py::class_<Input>(module, "Input").def(py::init<decltype(Input::source), bool>());
+  py::class_<Input>(module, "Input").def(py::init<decltype(Input::source), bool, bool>());
   py::class_<Program>(module, "Program")
       .def(py::init<>())
       .def_readwrite("executable", &Program::executable)
@@ -51,6 +51,8 @@ void bind_definitions(py::module_& module) {
       .def_readwrite("reserves_slots", &Stage::reserves_slots)
       .def_readwrite("minimum_rank_count", &Stage::minimum_rank_count)
       .def_readwrite("replaces_stragglers", &Stage::replaces_stragglers)
+      .def_readwrite("defers_slots", &Stage::defers_slots)
+      .def_readwrite("producer_slot_count", &Stage::producer_slot_count)
       .def_readwrite("rank_resources", &Stage::rank_resources)
       .def_readwrite("collective_timeout", &Stage::collective_timeout);
   py::class_<Job>(module, "Job")

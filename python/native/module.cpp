@@ -16,6 +16,8 @@ PYBIND11_MODULE(_native, module) {
   bind_dlpack(module);
   bind_records(module);
   bind_runtime(module);
+  bind_gang_data(module);
+  bind_warm_template(module);
 }
 
 }  // namespace lockstep::python

@@ -29,7 +29,7 @@ std::function<Status(Context&)> adapt_function(const py::function& function) {
 /// Calls Python from the runtime, and keeps the states that it returns until they have been copied.
 class PythonRoundIterator {
  public:
-  /// `get_state` returns the serialized shared state and rank state.
+  /// `get_state` returns the serialized shared state and rank state, and the consumed batch counts.
   PythonRoundIterator(Gang& gang, uint64_t round_count, uint64_t checkpoint_interval,
                       uint32_t maximum_pending_count, py::function get_state, py::function restore_state)
       : get_state_(std::move(get_state)),
@@ -51,7 +51,9 @@ class PythonRoundIterator {
   Result<CheckpointState> call_get_state() {
     const py::gil_scoped_acquire gil;
     contents_ = get_state_();
-    const auto [shared_state, rank_state] = contents_.cast<std::pair<std::string_view, std::string_view>>();
+    const auto [shared_state, rank_state, batch_counts] =
+        contents_.cast<std::tuple<std::string_view, std::string_view, std::vector<uint64_t>>>();
+    state_.consumed_batch_counts = batch_counts;
     state_.shared_state = to_bytes(shared_state);
     state_.rank_state = to_bytes(rank_state);
     return state_;
@@ -129,11 +131,12 @@ void bind_gang(py::module_& module) {
       .def("get", wrap_bytes_method(&Gang::get))
       .def("save_checkpoint",
            [](Gang& gang, uint64_t round, std::string_view shared_state, std::string_view rank_state,
-              uint32_t maximum_pending_count) {
+              uint32_t maximum_pending_count, uint64_t consumed_batch_count) {
              call_without_gil([&] {
                return gang.save_checkpoint(round, {.shared_state = to_bytes(shared_state),
                                                    .rank_state = to_bytes(rank_state),
-                                                   .maximum_pending_count = maximum_pending_count});
+                                                   .maximum_pending_count = maximum_pending_count,
+                                                   .consumed_batch_counts = {consumed_batch_count}});
              });
            })
       .def("set_flush_callback", set_flush_callback)

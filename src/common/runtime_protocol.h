@@ -14,4 +14,9 @@ constexpr uint32_t get_protocol_version(uint32_t field_value) { return field_val
 /// The descriptor of a rank's PMI-1 socket.
 inline constexpr int kPmiDescriptor = 4;
 
+/// The descriptor of a process's socket to its worker.
+inline constexpr int kRuntimeDescriptor = 3;
+/// Makes a program a warm template. Its value is the Unix time before the template's exec.
+inline constexpr char kWarmTemplateVariable[] = "LOCKSTEP_TEMPLATE_START_TIME";
+
 }  // namespace lockstep

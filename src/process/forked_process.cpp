@@ -31,12 +31,18 @@ std::vector<std::string> list_executable_paths(const std::string& command, const
 Status set_scope_id(pid_t pid, uint64_t scope_id) {
   rlimit limit{};
   if (getrlimit(RLIMIT_LOCKS, &limit) != 0) return make_errno_error("read RLIMIT_LOCKS");
-  limit.rlim_max -= scope_id;
+  limit.rlim_max = get_scope_limit(scope_id);
   limit.rlim_cur = std::min(limit.rlim_cur, limit.rlim_max);
   return prlimit(pid, RLIMIT_LOCKS, &limit, nullptr) == 0 ? Status() : make_errno_error("set RLIMIT_LOCKS");
 }
 
 }  // namespace
+
+uint64_t get_scope_limit(uint64_t scope_id) {
+  rlimit limit{};
+  LOCKSTEP_CHECK(getrlimit(RLIMIT_LOCKS, &limit) == 0);
+  return limit.rlim_max - scope_id;
+}
 
 uint64_t find_scope_id(pid_t pid) {
   rlimit own_limit{};

@@ -26,6 +26,8 @@ struct ProcessImage {
   std::string search_path = "/bin:/usr/bin";
 };
 
+/// Returns the hard RLIMIT_LOCKS that marks the processes of a scope.
+uint64_t get_scope_limit(uint64_t scope_id);
 /// Returns the `scope_id` with which this process started `pid` or its ancestor, or 0 if that is unknown.
 uint64_t find_scope_id(pid_t pid);
 

@@ -182,6 +182,12 @@ Result<RestoredAnnotations> GangContext::read_annotations() const {
   return annotations;
 }
 
+Status GangContext::request_warm_template(std::string_view libraries) {
+  proto::ProcessMessage message;
+  message.set_request_warm_template(std::string(libraries));
+  return channel().send_message(std::move(message));
+}
+
 Status GangContext::begin_restore() {
   checkpointed_output_.restore_output(CheckpointedOutput::Phase::kHasReadState);
   if (!checkpoint_reader_ || replay_)

@@ -7,6 +7,7 @@
 #include "runtime/process_context.h"
 #include "runtime/rank_profiler.h"
 #include "runtime/retainable_buffers.h"
+#include "runtime/warm_template.h"
 
 namespace lockstep {
 
@@ -15,7 +16,9 @@ struct RankOptions {
 };
 
 /// The Gang of a rank that a worker has started. The constructor's arguments must outlive it.
-class GangContext final : public ProcessContext<Gang>, public CheckpointAnnotations {
+class GangContext final : public ProcessContext<Gang>,
+                          public CheckpointAnnotations,
+                          public WarmTemplateRequester {
  public:
   GangContext(WorkerChannel& channel, const proto::StartRank& command, RuntimeCommunicator& communicator);
 
@@ -76,6 +79,8 @@ class GangContext final : public ProcessContext<Gang>, public CheckpointAnnotati
   void set_annotation(std::string annotation) override;
   void report_kept_header() override { checkpointed_output_.report_kept_header(); }
   Result<RestoredAnnotations> read_annotations() const override;
+
+  Status request_warm_template(std::string_view libraries) override;
 
  private:
   Status enter_round_loop() override;

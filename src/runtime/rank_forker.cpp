@@ -9,6 +9,15 @@ namespace {
 
 constexpr size_t kDescriptorsPerChild = 3;
 
+Status prepare_child(const proto::Fork::Child& child, int standard_output, int standard_error) {
+  if (dup2(standard_output, STDOUT_FILENO) < 0 || dup2(standard_error, STDERR_FILENO) < 0) {
+    return make_errno_error("redirect output");
+  }
+  return set_variables(child.environment());
+}
+
+}  // namespace
+
 Status set_variables(const google::protobuf::RepeatedPtrField<std::string>& entries) {
   for (const std::string& entry : entries) {
     const size_t separator = entry.find('=');
@@ -18,15 +27,6 @@ Status set_variables(const google::protobuf::RepeatedPtrField<std::string>& entr
   }
   return {};
 }
-
-Status prepare_child(const proto::Fork::Child& child, int standard_output, int standard_error) {
-  if (dup2(standard_output, STDOUT_FILENO) < 0 || dup2(standard_error, STDERR_FILENO) < 0) {
-    return make_errno_error("redirect output");
-  }
-  return set_variables(child.environment());
-}
-
-}  // namespace
 
 Result<std::optional<FileDescriptor>> fork_ranks(WorkerChannel& channel, WorkerChannel::Message command,
                                                  const std::function<int()>& fork_process) {

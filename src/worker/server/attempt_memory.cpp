@@ -91,19 +91,24 @@ void AttemptMemory::add_checkpoint_write(const proto::Write& write, FileDescript
 
 void AttemptMemory::handle_checkpoint_stored(const std::vector<proto::Part>& parts) {
   checkpoint_blocks_.clear();
-  std::map<uint64_t, SectionIdentity> identities_by_key;  // The keys of a checkpoint's state are distinct.
+  // Two ranks may have stored the same tile.
+  std::map<std::tuple<uint64_t, uint64_t, uint32_t>, SectionIdentity> identities;
   for (const proto::Part& part : parts) {
     if (part.role() != proto::Part::ROLE_CONTENT) continue;
     checkpoint_blocks_.insert(get_block_identity(part));
     uint64_t offset = 0;
-    for (int index = 0; index < part.section_keys_size(); offset += part.section_sizes_bytes(index++))
-      identities_by_key[part.section_keys(index)] = {get_block_identity(part), offset,
-                                                     part.section_sizes_bytes(index)};
+    for (int index = 0; index < part.section_keys_size(); ++index) {
+      const uint64_t size_bytes = part.section_sizes_bytes(index);
+      identities[{part.section_keys(index), size_bytes, part.section_crc32cs(index)}] = {
+          get_block_identity(part), offset, size_bytes};
+      offset += size_bytes;
+    }
   }
   for (CheckpointWrite& entry : std::exchange(checkpoint_writes_, {})) {
     uint64_t offset = 0;
     for (const proto::Section& section : entry.write.sections()) {
-      entry.file.sections.push_back({identities_by_key[section.key()], offset, section.size_bytes()});
+      entry.file.sections.push_back({identities[{section.key(), section.size_bytes(), section.crc32c()}],
+                                     offset, section.size_bytes()});
       offset += section.size_bytes();
     }
     lease_.offer_file(std::move(entry.file));

@@ -93,6 +93,14 @@ Status JobIsolation::isolate_process(const proto::DefineStage& definition, Proce
   return {};
 }
 
+Status JobIsolation::isolate_template(const proto::DefineStage& definition, ProcessImage& image) {
+  if (!mount_namespace_) return check_user(definition);
+  LOCKSTEP_ASSIGN_OR_RETURN(FileDescriptor descriptor, create_user_namespace());
+  image.user_namespace = std::make_shared<FileDescriptor>(std::move(descriptor));
+  image.mount_namespace = mount_namespace_;
+  return {};
+}
+
 Result<fs::path> JobIsolation::isolate_service(const proto::DefineStage& definition,
                                                const fs::path& state_directory, ProcessImage& image) {
   LOCKSTEP_RETURN_IF_ERROR(isolate_process(definition, image));

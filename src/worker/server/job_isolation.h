@@ -23,6 +23,8 @@ class JobIsolation {
 
   /// Selects the namespaces of a task or rank.
   Status isolate_process(const proto::DefineStage& definition, ProcessImage& image);
+  /// A warm template gets a user namespace of its own, in which it creates one for each process of a job.
+  Status isolate_template(const proto::DefineStage& definition, ProcessImage& image);
   /// A service also sees its user's state directories, if it has one. Returns the client file with which it
   /// acts as that user.
   Result<std::filesystem::path> isolate_service(const proto::DefineStage& definition,

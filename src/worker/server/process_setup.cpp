@@ -13,11 +13,6 @@ bool is_launcher_variable(std::string_view entry) {
          entry.starts_with("LOCKSTEP_CLUSTER=") || entry.starts_with("LOCKSTEP_RUNTIME_FD=");
 }
 
-bool is_uploaded(const proto::Program& program) {
-  return !program.arguments().empty() &&
-         std::ranges::count(program.files(), program.arguments(0), &proto::ProgramFile::name) > 0;
-}
-
 /// A copy of a program in the worker's cache cannot find the libraries of the relocatable archive by itself.
 void add_bundled_libraries(Environment& environment) {
   static const std::filesystem::path directory = [] {
@@ -31,6 +26,11 @@ void add_bundled_libraries(Environment& environment) {
 }
 
 }  // namespace
+
+bool is_uploaded(const proto::Program& program) {
+  return !program.arguments().empty() &&
+         std::ranges::count(program.files(), program.arguments(0), &proto::ProgramFile::name) > 0;
+}
 
 ProcessImage make_process_image(const WorkerConfiguration& configuration,
                                 const proto::DefineStage& definition,
@@ -50,9 +50,8 @@ ProcessImage make_process_image(const WorkerConfiguration& configuration,
   return image;
 }
 
-Environment make_stage_environment(const WorkerConfiguration& configuration,
-                                   const proto::DefineStage& definition,
-                                   const std::filesystem::path& program_directory) {
+Environment make_program_environment(const WorkerConfiguration& configuration,
+                                     const proto::DefineStage& definition) {
   Environment environment = get_inherited_environment();
   // A slot is one core, so numerical libraries must not start a thread for each core of the machine.
   environment.try_emplace("OMP_NUM_THREADS", "1");
@@ -64,9 +63,7 @@ Environment make_stage_environment(const WorkerConfiguration& configuration,
   for (const std::string& entry : definition.program().environment()) set_variable(environment, entry);
   if (definition.program().uses_runtime() && is_uploaded(definition.program()))
     add_bundled_libraries(environment);
-  environment["LOCKSTEP_JOB_ID"] = std::to_string(definition.job_id());
   environment["LOCKSTEP_WORKER_ID"] = std::to_string(configuration.worker_id);
-  environment["LOCKSTEP_PROGRAM_DIRECTORY"] = program_directory;
   const proto::StageKind kind = definition.stage().kind();
   if (definition.program().uses_runtime() || kind == proto::STAGE_KIND_GANG) {
     environment["LOCKSTEP_RUNTIME_FD"] = std::to_string(kRuntimeDescriptor);
@@ -75,6 +72,15 @@ Environment make_stage_environment(const WorkerConfiguration& configuration,
     environment["LOCKSTEP_USER"] = definition.user();
     environment["LOCKSTEP_WORKER_HOST"] = configuration.advertised_host;
   }
+  return environment;
+}
+
+Environment make_stage_environment(const WorkerConfiguration& configuration,
+                                   const proto::DefineStage& definition,
+                                   const std::filesystem::path& program_directory) {
+  Environment environment = make_program_environment(configuration, definition);
+  environment["LOCKSTEP_JOB_ID"] = std::to_string(definition.job_id());
+  environment["LOCKSTEP_PROGRAM_DIRECTORY"] = program_directory;
   return environment;
 }
 

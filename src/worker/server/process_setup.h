@@ -2,13 +2,12 @@
 #pragma once
 
 #include "cluster/configuration.h"
+#include "common/runtime_protocol.h"
 #include "process/forked_process.h"
 #include "proto/worker.pb.h"
 
 namespace lockstep {
 
-/// The descriptor of a process's socket to its worker.
-inline constexpr int kRuntimeDescriptor = 3;
 inline constexpr char kGpuVariable[] = "CUDA_VISIBLE_DEVICES";
 
 // Workers, coordinators and etcd must keep answering heartbeats while user code saturates the CPUs. Services
@@ -16,9 +15,16 @@ inline constexpr char kGpuVariable[] = "CUDA_VISIBLE_DEVICES";
 inline constexpr int kServiceNiceIncrement = 3;
 inline constexpr int kSlotNiceIncrement = 15;
 
+/// Whether the executable is one of the program's files.
+bool is_uploaded(const proto::Program& program);
+
 ProcessImage make_process_image(const WorkerConfiguration& configuration,
                                 const proto::DefineStage& definition,
                                 const std::filesystem::path& program_directory);
+
+/// Returns the variables of the stage that do not depend on its job.
+Environment make_program_environment(const WorkerConfiguration& configuration,
+                                     const proto::DefineStage& definition);
 
 /// Returns the variables that all processes of the stage share.
 Environment make_stage_environment(const WorkerConfiguration& configuration,

@@ -5,6 +5,7 @@
 #include "process/process_inspection.h"
 #include "worker/core/failure.h"
 #include "worker/server/process_setup.h"
+#include "worker/server/warm_templates.h"
 
 namespace lockstep {
 namespace {
@@ -39,7 +40,8 @@ ProcessAssignment make_gang_assignment(GangMachine& machine, uint32_t rank, std:
 
 RankSession::RankSession(WorkerContext& context, GangMachine& machine, NodeData& data, uint32_t local_rank,
                          std::function<void(ProcessExit)> on_exit)
-    : machine_(machine),
+    : warm_templates_(*context.warm_templates),
+      machine_(machine),
       data_(data),
       local_rank_(local_rank),
       rank_(machine.topology().first_local_rank() + local_rank),
@@ -142,6 +144,8 @@ void RankSession::handle_message(proto::ProcessMessage& message, std::vector<Fil
       if (!descriptors.empty())
         data_.servers->buffers.retain_buffer(rank_, message.retain_buffer(), std::move(descriptors[0]));
       return process_.send_reply(request_id);
+    case proto::ProcessMessage::kRequestWarmTemplate:
+      return warm_templates_.load_libraries(machine_.definition(), message.request_warm_template());
     case proto::ProcessMessage::kWrite:
       return handle_write(request_id, std::move(*message.mutable_write()), std::move(descriptors));
     case proto::ProcessMessage::kRestoreOutput:

@@ -91,6 +91,7 @@ class RankSession {
   void handle_finish(const proto::Finish& finish);
   void report_success();
 
+  WarmTemplates& warm_templates_;
   GangMachine& machine_;
   NodeData& data_;
   uint32_t local_rank_;

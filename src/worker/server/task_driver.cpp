@@ -4,6 +4,7 @@
 #include "worker/server/job_isolation.h"
 #include "worker/server/process_setup.h"
 #include "worker/server/program_cache.h"
+#include "worker/server/warm_templates.h"
 
 namespace lockstep {
 
@@ -35,11 +36,15 @@ TaskDriver::TaskDriver(WorkerContext& context, ExecutorPool& pool, proto::Launch
   executor_->program_lease = context_.programs.acquire_program(
       *definition_, nullptr, [this](const Result<std::filesystem::path>& directory) {
         const Status status = directory.ok() ? start_process(*directory) : directory.status();
-        if (status.ok()) return run_task();
-        proto::Failure failure = make_infrastructure_failure(status.with_context("start the task"));
-        failure.set_is_user_failure(!context_.isolation.check_user(*definition_).ok());
-        fail_task(std::move(failure));
+        if (!status.ok()) handle_started(status);
       });
+}
+
+void TaskDriver::handle_started(const Status& status) {
+  if (status.ok()) return run_task();
+  proto::Failure failure = make_infrastructure_failure(status.with_context("start the task"));
+  failure.set_is_user_failure(!context_.isolation.check_user(*definition_).ok());
+  fail_task(std::move(failure));
 }
 
 void TaskDriver::kill_task() {
@@ -87,8 +92,13 @@ Status TaskDriver::start_process(const std::filesystem::path& program_directory)
   } else {
     LOCKSTEP_RETURN_IF_ERROR(context_.isolation.isolate_process(*definition_, image));
   }
-  LOCKSTEP_RETURN_IF_ERROR(executor_->process.fork_process(image));
-  return executor_->process.execute_program(environment);
+  process_start_ = context_.warm_templates->start_process(
+      executor_->process, {*definition_,
+                           std::move(image),
+                           std::move(environment),
+                           {},
+                           std::bind_front(&TaskDriver::handle_started, this)});
+  return {};
 }
 
 void TaskDriver::run_task() {
@@ -187,6 +197,7 @@ void TaskDriver::fail_task(proto::Failure failure) {
 }
 
 void TaskDriver::report_outcome() {
+  process_start_.reset();
   executor_.reset();
   deferred_.post([this] { std::exchange(callbacks_.on_finished, nullptr)(std::move(outcome_)); });
 }

@@ -33,6 +33,7 @@ class TaskDriver {
 
   ProcessAssignment make_assignment();
   Status start_process(const std::filesystem::path& program_directory);
+  void handle_started(const Status& status);
   void run_task();
   void handle_message(proto::ProcessMessage& message, std::span<const FileDescriptor> descriptors);
   void handle_read(uint64_t request_id, proto::Read& read);
@@ -54,6 +55,7 @@ class TaskDriver {
   State state_ = State::kRunning;
   proto::TaskFinished outcome_;
   std::unique_ptr<Executor> executor_;
+  PendingOperation process_start_;
   std::optional<ReadServer> reads_;
   std::optional<PartWriter> output_;
   DeferredCalls deferred_;

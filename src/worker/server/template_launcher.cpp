@@ -1,6 +1,7 @@
 #include "worker/core/failure.h"
 #include "worker/server/library_front_ends.h"
 #include "worker/server/process_setup.h"
+#include "worker/server/warm_templates.h"
 
 namespace lockstep {
 namespace {
@@ -26,12 +27,9 @@ class TemplateLauncher final : public RankLauncher {
     template_.emplace(launch_.context, std::move(assignment), kTemplateInspectionInterval);
     LOCKSTEP_RETURN_IF_ERROR(libraries_.prepare_launch());
     LOCKSTEP_ASSIGN_OR_RETURN(FileDescriptor pmi_socket, libraries_.create_template_pmi_socket());
-    LOCKSTEP_RETURN_IF_ERROR(template_->fork_process(launch_.image, std::move(pmi_socket)));
-    LOCKSTEP_RETURN_IF_ERROR(template_->execute_program(libraries_.make_node_environment()));
-    for (size_t first_index = 0; first_index < launch_.ranks.size(); first_index += kMaximumRanksPerFork) {
-      LOCKSTEP_RETURN_IF_ERROR(
-          send_fork(first_index, std::min(first_index + kMaximumRanksPerFork, launch_.ranks.size())));
-    }
+    template_start_ = launch_.context.warm_templates->start_process(
+        *template_, {launch_.machine.definition(), launch_.image, libraries_.make_node_environment(),
+                     std::move(pmi_socket), std::bind_front(&TemplateLauncher::handle_started, this)});
     return {};
   }
 
@@ -49,6 +47,14 @@ class TemplateLauncher final : public RankLauncher {
   }
 
  private:
+  void handle_started(Status status) {
+    if (!launch_.machine.is_active()) return;
+    for (size_t index = 0; index < launch_.ranks.size() && status.ok(); index += kMaximumRanksPerFork)
+      status = send_fork(index, std::min(index + kMaximumRanksPerFork, launch_.ranks.size()));
+    if (!status.ok())
+      launch_.machine.handle_failure(make_infrastructure_failure(status.with_context("launch the ranks")));
+  }
+
   Status send_fork(size_t first_index, size_t end_index) {
     proto::SupervisorMessage message;
     message.mutable_fork()->set_has_more(end_index < launch_.ranks.size());
@@ -91,6 +97,7 @@ class TemplateLauncher final : public RankLauncher {
   RankLaunch launch_;
   LibraryFrontEnds libraries_;
   std::optional<UserProcess> template_;
+  PendingOperation template_start_;
   bool has_forked_ = false;
 };
 

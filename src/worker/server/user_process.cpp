@@ -50,10 +50,7 @@ void UserProcess::assign_work(ProcessAssignment assignment) {
 
 Status UserProcess::fork_process(const ProcessImage& image, FileDescriptor extra_descriptor) {
   LOCKSTEP_ASSIGN_OR_RETURN(ChildDescriptors channels, create_channels());
-  std::vector<FileDescriptor> descriptors;
-  descriptors.push_back(std::move(channels.standard_output));
-  descriptors.push_back(std::move(channels.standard_error));
-  descriptors.push_back(std::move(channels.socket));
+  std::vector<FileDescriptor> descriptors = std::move(channels).list_by_number();
   if (extra_descriptor.is_valid()) descriptors.push_back(std::move(extra_descriptor));
   LOCKSTEP_ASSIGN_OR_RETURN(forked_process_, ForkedProcess::fork_child(image, descriptors));
   const Status status = adopt_process(forked_process_.pid());
@@ -81,7 +78,15 @@ void UserProcess::watch_startup() {
   });
 }
 
+std::vector<FileDescriptor> UserProcess::ChildDescriptors::list_by_number() && {
+  std::vector<FileDescriptor> descriptors;
+  for (FileDescriptor* descriptor : {&standard_output, &standard_error, &socket})
+    descriptors.push_back(std::move(*descriptor));
+  return descriptors;
+}
+
 Result<UserProcess::ChildDescriptors> UserProcess::create_channels() {
+  output_readers_.clear();
   ChildDescriptors child_ends;
   for (const bool is_standard_error : {false, true}) {
     LOCKSTEP_ASSIGN_OR_RETURN(DescriptorPair pipe, create_pipe());
@@ -232,6 +237,7 @@ void UserProcess::handle_suspension(pid_t pid) {
 void UserProcess::forward_lines(std::string lines, bool is_standard_error) {
   log_tail_.append(lines, lines.size() - std::min(lines.size(), kLogTailSizeBytes));
   log_tail_.erase(0, log_tail_.size() - std::min(log_tail_.size(), kLogTailSizeBytes));
+  if (assignment_->job_id == 0) return;
   proto::ProcessOutput output = make_output();
   proto::LogChunk& chunk = *output.add_logs();
   chunk = make_chunk(*assignment_, std::move(lines));

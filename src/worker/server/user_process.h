@@ -13,7 +13,7 @@ namespace lockstep {
 
 /// What a process currently runs. A callback may destroy or reassign the process.
 struct ProcessAssignment {
-  uint64_t job_id = 0;
+  uint64_t job_id = 0;  ///< With 0, no log is forwarded.
   uint32_t stage_index = 0;
   uint64_t attempt_id = 0;
   uint32_t attempt_number = 0;
@@ -45,11 +45,15 @@ class UserProcess {
 
   /// The child's ends of the channels of a process.
   struct ChildDescriptors {
+    /// Returns the descriptors from 1 on.
+    std::vector<FileDescriptor> list_by_number() &&;
+
     FileDescriptor socket;
     FileDescriptor standard_output;
     FileDescriptor standard_error;
   };
-  /// With adopt_process, the alternative to fork_process for a process that a template forks.
+  /// With adopt_process, the alternative to fork_process for a process that a template forks. It closes
+  /// the channels of an earlier call.
   Result<ChildDescriptors> create_channels();
   Status adopt_process(pid_t pid);
 

@@ -13,6 +13,7 @@ class RetainedMemory;
 class ScopeWatchdog;
 class SlotTable;
 class StorageService;
+class WarmTemplates;
 struct WorkerConfiguration;
 
 /// The services that a worker's tasks and gangs share. They outlive every task and gang.
@@ -28,6 +29,7 @@ struct WorkerContext {
   RetainedMemory& retained_memory;
   JobIsolation& isolation;
   std::string interface_name;  ///< Through which other machines reach this one. Empty if unknown.
+  WarmTemplates* warm_templates = nullptr;  ///< Set before any process starts.
 };
 
 }  // namespace lockstep

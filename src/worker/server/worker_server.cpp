@@ -28,6 +28,7 @@
 #include "worker/server/stateful_services.h"
 #include "worker/server/task_driver.h"
 #include "worker/server/throughput_meter.h"
+#include "worker/server/warm_templates.h"
 #include "worker/server/worker_directory.h"
 
 namespace lockstep {
@@ -111,6 +112,7 @@ class WorkerServer final : public WorkerHost {
     context_.emplace(WorkerContext{loop_, configuration_, *storage_, supervisor_, watchdog_, *programs_,
                                    slots_, *output_, retained_memory_, isolation_,
                                    find_cluster_interface(configuration_)});
+    context_->warm_templates = &warm_templates_.emplace(*context_);
     services_.emplace(*context_, executors_, *machine_);
     services_->restore_instances();
     machine_->start_connecting();
@@ -346,6 +348,7 @@ class WorkerServer final : public WorkerHost {
   std::optional<OutputForwarder> output_;
   std::optional<WorkerContext> context_;
   // These own processes and operations, which must be destroyed before the services above.
+  std::optional<WarmTemplates> warm_templates_;
   ExecutorPool executors_;
   std::multimap<JobId, PendingOperation> prefetches_;
   std::map<AttemptId, TaskDriver> tasks_;
