@@ -2,6 +2,7 @@
 import io
 import math
 from collections.abc import Sequence
+from typing import Any
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
@@ -12,11 +13,13 @@ from .collectives import Array
 # A buffer holds the array in the .npy format, whose header has at most this size.
 MAXIMUM_HEADER_SIZE_BYTES = 1 << 16
 
+_npy_format: Any = np.lib.format  # It has no type annotations.
+
 
 def _view_array(content: NDArray[np.uint8]) -> Array:
     header = io.BytesIO(content[:MAXIMUM_HEADER_SIZE_BYTES].tobytes())
-    np.lib.format.read_magic(header)
-    shape, _, dtype = np.lib.format.read_array_header_2_0(header)
+    _npy_format.read_magic(header)
+    shape, _, dtype = _npy_format.read_array_header_2_0(header)
     return np.ndarray(shape, dtype, content, header.tell())
 
 
@@ -49,8 +52,8 @@ class RetainedArrays:
             raise TypeError(f"an array of dtype {element_type} holds Python objects, and cannot be retained")
         sizes = np.broadcast_shapes(tuple(shape) if isinstance(shape, Sequence) else shape)
         file = io.BytesIO()
-        header = {"descr": np.lib.format.dtype_to_descr(element_type), "fortran_order": False, "shape": sizes}
-        np.lib.format.write_array_header_2_0(file, header)
+        header = {"descr": _npy_format.dtype_to_descr(element_type), "fortran_order": False, "shape": sizes}
+        _npy_format.write_array_header_2_0(file, header)
         size_bytes = file.tell() + math.prod(sizes) * element_type.itemsize
         buffer = _native.RetainableBuffer(self._context, size_bytes, is_node_shared)
         content = buffer.view_content()

@@ -37,7 +37,7 @@ def _read_version(path: str) -> FileVersion:
 
 def _find_origin(name: str) -> str | None:
     specification = importlib.machinery.PathFinder.find_spec(name)
-    return specification and specification.origin
+    return specification.origin if specification else None
 
 
 class _LoadedCode:
