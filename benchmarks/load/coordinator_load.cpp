@@ -11,9 +11,10 @@ constexpr Duration kEmptyTasksTimeout = std::chrono::minutes(10);
 }  // namespace
 
 std::string format_coordinator_load(const CoordinatorLoad& load) {
-  return fmt::format("{:.0f} task starts/s, {:.1f} evictions/s; coordinator {:.3f} cores, {:.0f} MB",
-                     load.task_starts_per_second, load.task_evictions_per_second, load.core_count,
-                     load.peak_memory_bytes / 1e6);
+  return fmt::format(
+      "{:.0f} task starts/s, {:.1f} evictions/s; coordinator {:.3f} cores, {:.0f} MB, longest step {:.0f} ms",
+      load.task_starts_per_second, load.task_evictions_per_second, load.core_count,
+      load.peak_memory_bytes / 1e6, 1000 * load.longest_step_seconds);
 }
 
 Result<double> get_metric(const ClusterInfo& cluster, const std::string& name) {
@@ -44,6 +45,8 @@ Result<CoordinatorLoad> measure_coordinator_load(Client& client,
   LOCKSTEP_ASSIGN_OR_RETURN(load.task_evictions_per_second, compute_rate("lockstep_task_evictions_total"));
   LOCKSTEP_ASSIGN_OR_RETURN(load.core_count, compute_rate("process_cpu_seconds_total"));
   LOCKSTEP_ASSIGN_OR_RETURN(load.peak_memory_bytes, get_metric(after, "process_max_resident_memory_bytes"));
+  LOCKSTEP_ASSIGN_OR_RETURN(load.longest_step_seconds,
+                            get_metric(after, "lockstep_leader_longest_step_seconds"));
   return load;
 }
 

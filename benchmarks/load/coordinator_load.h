@@ -12,6 +12,7 @@ struct CoordinatorLoad {
   double task_evictions_per_second = 0;
   double core_count = 0;  ///< CPU seconds per second.
   double peak_memory_bytes = 0;
+  double longest_step_seconds = 0;  ///< Since the start of the leader's process.
 };
 
 std::string format_coordinator_load(const CoordinatorLoad& load);

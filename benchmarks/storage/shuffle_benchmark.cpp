@@ -53,6 +53,11 @@ Status run_shuffle_benchmark(const ClientOptions& client_options, const ShuffleB
   fmt::print("shuffle write: {:.0f} MB/s\nshuffle read: {:.0f} MB/s\n",
              options.megabyte_count / (read_time - info.stages[writers.value].start_time),
              options.megabyte_count / (info.end_time - read_time));
+  LOCKSTEP_ASSIGN_OR_RETURN(const ClusterInfo cluster, client->get_cluster());
+  fmt::print("leader: {:.1f} CPU seconds, {:.0f} MB, longest step {:.0f} ms\n",
+             cluster.metrics.at("process_cpu_seconds_total"),
+             cluster.metrics.at("process_max_resident_memory_bytes") / 1e6,
+             1000 * cluster.metrics.at("lockstep_leader_longest_step_seconds"));
 
   LOCKSTEP_ASSIGN_OR_RETURN(const auto output, client->open_output(job_id, readers));
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<std::string> sums, output->read_all());

@@ -47,3 +47,33 @@ Fault tests on real processes found four slow recoveries.
 | The leader reaches etcd but no worker | Jobs waited until the cut healed | It resigns after 4 s; recovery took 8 s |
 | A worker is cut off from its peers and reports first | The retry avoided the healthy peer and failed again: 12.5 s | Avoid both ends, and add up each worker's suspicions |
 | A task cannot read from such a worker | Three read timeouts for each level of the lineage | Recompute that worker's unreplicated output in all stages at the first failure |
+
+## Elections that cause elections
+
+A run of 1,400 workers on a host that had lost half of its CPU time changed its leader five times, three of them because "more workers reach a
+standby". Clients found no leader for 70 s, and workers were quarantined over 500 times.
+
+The reproductions had 140 workers and three coordinators, with the trace of `lockstep bench schedule`, on a 32-core host with a load average of about 100. A coordinator's share
+was enforced with SIGSTOP and SIGCONT, from a token bucket on its main thread's CPU time. Each row is one run of 50 to 70 s.
+
+| CPU time | 9bbc7da | Now |
+|---|---|---|
+| All workers on a quarter of one core | No election; 3 workers lost, 1 quarantined | |
+| All coordinators at the lowest weight on one busy core | No election. Requests took over 30 s, because all three stood still | |
+| Workers on an eighth of a core, and each coordinator on 4% | One election, because etcd did not answer; 4 workers lost | |
+| **Each coordinator on 3%, and the leader killed** | **10 further elections, until the limit was lifted; no request answered** | No further election and no worker lost. Recovery took 18 s, and the slowest `status` 8.8 s |
+| The same on 2%, which idle workers alone use up | 7 further elections | One, and 49 workers lost, with only the first change below |
+
+The loop: all workers connect to a new leader at once. One turn of its event loop then ran up to 128 TLS handshakes, the heartbeat in etcd needs two or three turns, and
+the idle standby took over, which began the next storm. No single step was long, so a bound on steps does not find it.
+
+| Change | Reason |
+|---|---|
+| Four handshakes in a turn; the others wait in the kernel's backlog | The cause. A limit on *concurrent* handshakes would let a few silent peers block all others |
+| A connection whose peer has given up is dropped before its handshake | A queue that is longer than the workers' timeout would otherwise serve nobody |
+| 32 datagrams in a turn instead of 256 | At 2%, 91 registrations took 41 s. The likely cause is the probes of the waiting workers. Not measured by itself |
+| Recovery continues while first registrations arrive | At its limit of 15 s it declared the queued workers lost, which restarts their work and counts towards their quarantine |
+| A leader that gains workers, or hears them in turn, does not yield to a standby | The standby counts answers to datagrams, and the leader registered workers that it heard in the last 1.25 s. Under load the idle side always wins |
+
+**The last cause was found by reading, and has only unit tests.** In the reproductions the standby's takeover always came first. The mass quarantines did not
+occur at this size either. They probably followed from the losses after each election, and need a run at 1,400 workers.

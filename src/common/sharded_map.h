@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <cmath>
 #include <cstddef>
 #include <unordered_map>
 
@@ -11,6 +12,12 @@ namespace lockstep {
 template <typename Key, typename Value, size_t kShardCount = 256>
 class ShardedMap {
  public:
+  /// The tables fill at the same rate, so with equal load factors they would all grow at the same time.
+  ShardedMap() {
+    for (size_t index = 0; index < kShardCount; ++index)
+      shards_[index].max_load_factor(0.7F * std::exp2(static_cast<float>(index) / kShardCount));
+  }
+
   /// Returns nullptr for an unknown key.
   Value* find_value(const Key& key) { return find_in_shard(get_shard(key), key); }
   const Value* find_value(const Key& key) const { return find_in_shard(get_shard(key), key); }

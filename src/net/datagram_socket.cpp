@@ -15,7 +15,8 @@ namespace {
 constexpr char kSignatureContext[] = "D1";
 /// Fits in one packet of any IPv6 link.
 constexpr size_t kMaximumDatagramSizeBytes = 1200;
-constexpr int kMaximumDatagramsPerTurn = 256;
+/// More would let the probes of waiting workers displace their handshakes at an overloaded leader.
+constexpr int kMaximumDatagramsPerTurn = 32;
 
 class UdpSocket final : public DatagramSocket {
  public:

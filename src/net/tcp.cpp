@@ -1,6 +1,7 @@
 #include "net/tcp.h"
 
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/socket.h>
 
 #include <deque>
@@ -14,7 +15,6 @@ namespace lockstep {
 namespace {
 
 constexpr int kListenBacklog = 16384;  // The kernel lowers it to net.core.somaxconn.
-constexpr int kMaximumAcceptsPerTurn = 64;
 constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
 
 constexpr int kKeepaliveIntervalSeconds = 15;
@@ -43,9 +43,11 @@ Result<FileDescriptor> create_socket(const SocketAddress& address) {
 
 class SocketListener final : public TcpListener {
  public:
-  SocketListener(EventLoop& loop, FileDescriptor socket, uint16_t port, AcceptCallback on_accepted)
+  SocketListener(EventLoop& loop, FileDescriptor socket, uint16_t port, AcceptCallback on_accepted,
+                 int accepts_per_turn)
       : socket_(std::move(socket)),
         port_(port),
+        accepts_per_turn_(accepts_per_turn),
         on_accepted_(std::make_shared<AcceptCallback>(std::move(on_accepted))),
         watcher_(loop, socket_.get()),
         retry_timer_(loop) {
@@ -62,7 +64,7 @@ class SocketListener final : public TcpListener {
   void accept_connections() {
     const auto observer = lifetime_.observe();
     const auto on_accepted = on_accepted_;
-    for (int count = 0; count < kMaximumAcceptsPerTurn && !observer.expired(); ++count) {
+    for (int count = 0; count < accepts_per_turn_ && !observer.expired(); ++count) {
       FileDescriptor socket(::accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
       if (!socket.is_valid()) {
         if (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM) delay_accepting();
@@ -82,6 +84,7 @@ class SocketListener final : public TcpListener {
 
   FileDescriptor socket_;
   uint16_t port_;
+  int accepts_per_turn_;
   std::shared_ptr<AcceptCallback> on_accepted_;
   DescriptorWatcher watcher_;
   Timer retry_timer_;
@@ -168,7 +171,7 @@ class ConnectOperation final : public Operation {
 }  // namespace
 
 Result<std::unique_ptr<TcpListener>> TcpListener::listen(EventLoop& loop, const Endpoint& endpoint,
-                                                         AcceptCallback on_accepted) {
+                                                         AcceptCallback on_accepted, int accepts_per_turn) {
   LOCKSTEP_ASSIGN_OR_RETURN(SocketAddress address, resolve_listen_address(loop, endpoint));
   LOCKSTEP_ASSIGN_OR_RETURN(FileDescriptor socket, create_socket(address));
   set_socket_option(socket, SOL_SOCKET, SO_REUSEADDR);
@@ -178,7 +181,13 @@ Result<std::unique_ptr<TcpListener>> TcpListener::listen(EventLoop& loop, const 
       ::getsockname(socket.get(), address.data(), &size_bytes) != 0) {
     return make_errno_error("cannot listen on " + endpoint.to_string());
   }
-  return std::make_unique<SocketListener>(loop, std::move(socket), address.port(), std::move(on_accepted));
+  return std::make_unique<SocketListener>(loop, std::move(socket), address.port(), std::move(on_accepted),
+                                          accepts_per_turn);
+}
+
+bool has_peer_closed(const FileDescriptor& socket) {
+  pollfd request{.fd = socket.get(), .events = POLLRDHUP};
+  return ::poll(&request, 1, 0) > 0;
 }
 
 void limit_unsent_bytes(const FileDescriptor& socket, size_t size_bytes) {

@@ -13,13 +13,17 @@ class TcpListener {
  public:
   using AcceptCallback = std::function<void(FileDescriptor)>;
 
-  /// Port 0 selects a free port.
+  /// Port 0 selects a free port. Beyond `accepts_per_turn` in one turn of the loop, connections wait in the
+  /// kernel.
   static Result<std::unique_ptr<TcpListener>> listen(EventLoop& loop, const Endpoint& endpoint,
-                                                     AcceptCallback on_accepted);
+                                                     AcceptCallback on_accepted, int accepts_per_turn = 64);
   virtual ~TcpListener() = default;
 
   virtual uint16_t get_port() const = 0;
 };
+
+/// Whether the peer has closed or reset the connection, even if its bytes are still unread.
+bool has_peer_closed(const FileDescriptor& socket);
 
 /// Bounds the unsent bytes in the kernel's buffer, so that a later urgent frame does not wait behind them.
 void limit_unsent_bytes(const FileDescriptor& socket, size_t size_bytes);

@@ -28,6 +28,19 @@ TEST(MembershipTest, ExtendsTimeoutWhenManyWorkersAreSilent) {
   EXPECT_EQ(count_worker_losses(cluster), 1);
 }
 
+TEST(MembershipTest, NewLeaderLosesNoWorkerWhileRegistrationsKeepArriving) {
+  ScriptedCluster cluster(30);
+  set_silent(cluster, 30, true);
+  ASSERT_OK(cluster.fail_over());
+  for (uint32_t worker_id = 1; worker_id <= 20; ++worker_id) {
+    cluster.connect_worker(worker_id);
+    cluster.advance_time(1s);
+  }
+  EXPECT_EQ(count_worker_losses(cluster), 0);
+  cluster.advance_time(1s);
+  EXPECT_EQ(count_worker_losses(cluster), 10);
+}
+
 TEST(MembershipTest, LosesAFailedRackAfterTheWorkerTimeout) {
   ScriptedCluster cluster(40);
   set_silent(cluster, 8, true);

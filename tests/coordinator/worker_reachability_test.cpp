@@ -62,5 +62,33 @@ TEST_F(WorkerReachabilityTest, FormerLeaderClaimsOnlyTheWorkersThatItHad) {
   EXPECT_EQ(exchange_probes(2s), 1U);
 }
 
+/// Returns the index of the first of 100 samples at which the leader resigns.
+std::optional<uint32_t> find_resignation(
+    const std::function<StandbyComparison::WorkerCounts(uint32_t)>& get_counts) {
+  StandbyComparison comparison;
+  for (uint32_t index = 0; index < 100; ++index) {
+    if (comparison.add_sample(get_counts(index))) return index;
+  }
+  return std::nullopt;
+}
+
+using Counts = StandbyComparison::WorkerCounts;
+
+TEST(StandbyComparisonTest, LeaderResignsInAPartitionEvenIfOneWorkerIsIntermittent) {
+  EXPECT_EQ(find_resignation([](uint32_t) { return Counts{3, 2, 3}; }), 7);
+  EXPECT_EQ(find_resignation([](uint32_t index) { return Counts{20, 10 - index % 2, 20 + index / 2}; }), 7);
+}
+
+TEST(StandbyComparisonTest, LeaderStaysWhileWorkersRegisterSlowly) {
+  EXPECT_EQ(find_resignation([](uint32_t index) {
+              return Counts{1400, 5 * index, 5 * index};
+            }),
+            std::nullopt);
+}
+
+TEST(StandbyComparisonTest, LeaderStaysWhileItHearsTheWorkersInTurn) {
+  EXPECT_EQ(find_resignation([](uint32_t index) { return Counts{1400, 500, 200 * index}; }), std::nullopt);
+}
+
 }  // namespace
 }  // namespace lockstep::coordinator

@@ -133,3 +133,20 @@ def test_rollback_of_a_stream_stops_the_coordinator(cluster, client, tmp_path):
     shutil.move(tmp_path / "old-disk", etcd_directory)
     run_lockstep("cluster", "start", "--directory", cluster.directory, check=False)
     wait_until(lambda: "etcd has lost acknowledged writes" in cluster.read_log("coordinator-1"))
+
+
+def test_wide_shuffle_keeps_its_order_when_a_holder_is_lost(cluster, client, tmp_path):
+    """Each map task writes all 50 partitions, so its block has a section table."""
+
+    def collect_when_released(values):
+        (tmp_path / "started").touch()
+        wait_for_file(tmp_path / "release")
+        return [list(values)]
+
+    numbers = client.parallelize(range(800), 8).repartition(50, lambda number: number % 50)
+    job = numbers.map_partitions(collect_when_released).submit()
+    wait_for_file(tmp_path / "started")
+    cluster.kill_node("worker-1")  # Each worker has run one of the first map tasks.
+    (tmp_path / "release").touch()
+    assert job.collect() == [list(range(index, 800, 50)) for index in range(50)]
+    assert job.get_info().stages[0].retried_task_count > 0

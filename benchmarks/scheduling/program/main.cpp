@@ -44,7 +44,8 @@ nlohmann::ordered_json to_json(const CoordinatorLoad& load) {
   return {{"task_starts_per_second", load.task_starts_per_second},
           {"task_evictions_per_second", load.task_evictions_per_second},
           {"coordinator_core_count", load.core_count},
-          {"coordinator_peak_memory_bytes", load.peak_memory_bytes}};
+          {"coordinator_peak_memory_bytes", load.peak_memory_bytes},
+          {"coordinator_longest_step_seconds", load.longest_step_seconds}};
 }
 
 void print_json(const Report& report) {

@@ -26,6 +26,9 @@ namespace coordinator {
 namespace {
 
 constexpr Duration kDriverInfoInterval = std::chrono::milliseconds(50);
+/// After an election all workers connect at once. Their handshakes must not delay the next heartbeat in etcd,
+/// or another election follows (journal/decisions/overload-collapse.md).
+constexpr int kHandshakesPerTurn = 4;
 constexpr size_t kTokenKeySizeBytes = 32;
 
 void add_process_metrics(proto::ClusterInfo& info) {
@@ -71,11 +74,13 @@ class CoordinatorServer {
   /// Returns when the loop is stopped.
   Status serve() {
     const auto accept_connection = [this](FileDescriptor socket) {
+      if (has_peer_closed(socket)) return;  // It has waited too long, so its handshake would be wasted.
       limit_retransmission_delay(socket);
       driver_.accept_connection(std::move(socket));
     };
-    LOCKSTEP_ASSIGN_OR_RETURN(const auto listener,
-                              TcpListener::listen(loop_, configuration_.listen_endpoint, accept_connection));
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        const auto listener,
+        TcpListener::listen(loop_, configuration_.listen_endpoint, accept_connection, kHandshakesPerTurn));
     const auto handle_datagram = [this](const proto::Datagram& datagram) {
       return driver_.get_core() == nullptr ? reachability_.handle_datagram(datagram)
                                            : driver_.get_core()->handle_datagram(datagram, Clock::now());

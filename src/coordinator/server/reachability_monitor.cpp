@@ -9,8 +9,6 @@ namespace lockstep::coordinator {
 namespace {
 
 constexpr Duration kCheckInterval = std::chrono::milliseconds(500);
-/// Longer than the directory shows the probes that preceded an election.
-constexpr int kRequiredCheckCount = 8;
 
 }  // namespace
 
@@ -20,7 +18,7 @@ ReachabilityMonitor::ReachabilityMonitor(EventLoop& loop, MetadataStore& store,
   timer_.start_periodic(kCheckInterval, [this] {
     directory_.set_reachable_worker_count(reachability_.count_reachable_workers(Clock::now()));
     if (callbacks_.get_core() != nullptr) return compare_with_standbys();
-    confirming_check_count_ = 0;
+    comparison_ = {};
     if (reachability_.count_cut_off_workers(Clock::now()) > 0) probe_live_workers();
   });
 }
@@ -48,14 +46,15 @@ void ReachabilityMonitor::compare_with_standbys() {
       *std::ranges::max_element(info.coordinators(), {}, [](const proto::CoordinatorInfo& coordinator) {
         return std::pair(!coordinator.is_leader(), coordinator.reachable_worker_count());
       });
-  uint32_t live_count = UINT32_MAX;
+  StandbyComparison::WorkerCounts counts;
   if (!best.is_leader() && best.reachable_worker_count() > 0) {
-    live_count = static_cast<uint32_t>(
-        callbacks_.get_core()->get_view().describe_cluster().metrics().at("lockstep_live_workers"));
+    const proto::ClusterInfo cluster = callbacks_.get_core()->get_view().describe_cluster();
+    counts = {best.reachable_worker_count(),
+              static_cast<uint32_t>(cluster.metrics().at("lockstep_live_workers")),
+              static_cast<uint64_t>(cluster.metrics().at("lockstep_worker_returns_total"))};
   }
-  confirming_check_count_ = best.reachable_worker_count() > live_count ? confirming_check_count_ + 1 : 0;
-  if (confirming_check_count_ < kRequiredCheckCount) return;
-  reachability_.record_resignation(live_count, Clock::now());
+  if (!comparison_.add_sample(counts)) return;
+  reachability_.record_resignation(counts.live_count, Clock::now());
   callbacks_.on_standby_preferable(best.address());
 }
 

@@ -34,7 +34,7 @@ class ReachabilityMonitor {
   const ReachabilityCallbacks callbacks_;
   WorkerReachability reachability_;
   bool is_reading_workers_ = false;
-  int confirming_check_count_ = 0;
+  StandbyComparison comparison_;
   Timer timer_;
 };
 

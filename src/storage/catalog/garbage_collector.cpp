@@ -17,8 +17,8 @@ constexpr size_t kMaximumLeaseRecordSizeBytes = 800'024;
 constexpr Duration kManifestLeaseDuration = std::chrono::seconds(5);
 constexpr int kMaximumLeasedWriterCount = 1'000'000;
 // These two apply to one tick.
-constexpr size_t kMaximumProvisionalBlockCount = 5000;
-constexpr size_t kMaximumCollectionBlockCount = 2000;
+constexpr size_t kMaximumProvisionalBlockCount = 2000;
+constexpr size_t kMaximumCollectionBlockCount = 1000;
 
 }  // namespace
 

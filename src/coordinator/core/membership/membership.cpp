@@ -289,6 +289,7 @@ void Membership::describe_workers(proto::ClusterInfo& info) const {
   auto& metrics = *info.mutable_metrics();
   metrics["lockstep_workers"] = static_cast<double>(workers_.size());
   metrics["lockstep_live_workers"] = live_count;
+  metrics["lockstep_worker_returns_total"] = static_cast<double>(return_count_);
   for (const HealthState state : {HealthState::kDegraded, HealthState::kQuarantined}) {
     const std::string name = get_health_name(state);
     metrics[fmt::format("lockstep_{}_workers", name)] =
@@ -300,6 +301,7 @@ void Membership::describe_workers(proto::ClusterInfo& info) const {
 
 void Membership::set_state(WorkerId worker_id, Worker& worker, State state) {
   if (std::exchange(worker.state, state) == state) return;
+  return_count_ += state == State::kLive ? 1 : 0;
   scheduler_.set_worker_live(worker_id, state == State::kLive);
   health_.set_worker_live(worker_id, state == State::kLive, clock_.get_active_time());
   publish_health(worker_id);

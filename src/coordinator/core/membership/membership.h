@@ -107,6 +107,7 @@ class Membership {
   WorkerHealth& health_;
   std::map<WorkerId, Worker> workers_;
   WitnessTable witnesses_;
+  uint64_t return_count_ = 0;  ///< Of changes to kLive.
   std::unordered_map<ConnectionId, WorkerId> worker_ids_by_connection_;
   std::optional<Duration> correlated_silence_time_;
   std::optional<Duration> late_activity_time_;  ///< Of a worker that was suspect.

@@ -10,6 +10,8 @@ constexpr Duration kProbeLifetime = std::chrono::milliseconds(1500);
 constexpr Duration kProbeInterval = std::chrono::milliseconds(400);
 /// An overloaded leader answers some probes in this time.
 constexpr Duration kMinimumCutOffDuration = std::chrono::seconds(1);
+/// Longer than the directory shows the probes that preceded an election.
+constexpr int kRequiredSampleCount = 8;
 constexpr Duration kResignationLifetime = std::chrono::minutes(10);
 
 }  // namespace
@@ -56,6 +58,17 @@ uint32_t WorkerReachability::count_reachable_workers(TimePoint now) const {
   if (resignation_time_ < now - kResignationLifetime) return answer_count;
   // A worker may answer this coordinator and yet be unable to connect to it, which only its term has shown.
   return std::max(cut_off_count, std::min(answer_count, resignation_worker_count_));
+}
+
+bool StandbyComparison::add_sample(const WorkerCounts& counts) {
+  // A leader that still gains workers is slow, not cut off.
+  if (counts.live_count > maximum_live_count_) sample_count_ = 0;
+  maximum_live_count_ = counts.standby_count == 0 ? 0 : std::max(maximum_live_count_, counts.live_count);
+  if (sample_count_ == 0) first_counts_ = counts;
+  // So is one that hears different workers in turn. Workers that it has ceased to hear do not count.
+  const uint64_t heard_count = counts.live_count + (counts.return_count - first_counts_.return_count);
+  sample_count_ = counts.standby_count > heard_count ? sample_count_ + 1 : 0;
+  return sample_count_ >= kRequiredSampleCount;
 }
 
 }  // namespace lockstep::coordinator

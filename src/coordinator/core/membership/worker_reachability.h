@@ -37,4 +37,23 @@ class WorkerReachability {
   TimePoint resignation_time_ = TimePoint::min();
 };
 
+/// Decides on the leader whether a standby reaches more workers because of a partition. An idle standby also
+/// reaches more than an overloaded leader does, but would be as overloaded in its place.
+class StandbyComparison {
+ public:
+  struct WorkerCounts {
+    uint32_t standby_count = 0;  ///< The best standby's count_reachable_workers.
+    uint32_t live_count = 0;
+    uint64_t return_count = 0;  ///< How often any worker has become live in this term.
+  };
+
+  /// Call every 500 ms. Returns whether the leader should resign.
+  bool add_sample(const WorkerCounts& counts);
+
+ private:
+  uint32_t maximum_live_count_ = 0;  ///< Since the standby's count was last 0.
+  WorkerCounts first_counts_;        ///< Of the consecutive samples that favour the standby.
+  int sample_count_ = 0;
+};
+
 }  // namespace lockstep::coordinator

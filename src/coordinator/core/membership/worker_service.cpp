@@ -22,6 +22,7 @@ WorkerService::WorkerService(CoreContext& context, JobTable& jobs) : context_(co
 void WorkerService::start_recovery() {
   for (const WorkerId worker_id : context_.membership.list_suspect_workers())
     awaited_workers_.insert(worker_id);
+  unregistered_workers_ = awaited_workers_;
 }
 
 void WorkerService::handle_message(ConnectionId connection_id, const proto::WorkerMessage& message) {
@@ -58,6 +59,7 @@ bool WorkerService::register_worker(WorkerConnection connection, const proto::Re
   }
   context_.membership.accept_worker(connection, registration);
   if (context_.is_recovering) awaited_workers_.insert(worker_id);
+  if (unregistered_workers_.erase(worker_id) > 0) last_registration_time_ = context_.clock.get_active_time();
   report_log_gaps(worker_id);
   reconcile_gangs(worker_id, registration);
   reconcile_tasks(worker_id, registration);
@@ -356,6 +358,9 @@ bool WorkerService::check_recovery() {
                                  : options.minimum_recovery_duration;
     deadline = std::clamp(*last_report_time_ + kRecoveryIdleTimeout, minimum, deadline);
   }
+  // The others may wait for this leader's CPU. Declaring them lost would restart their work as well.
+  if (unregistered_workers_.size() >= options.correlated_suspect_count)
+    deadline = std::max(deadline, last_registration_time_ + kRecoveryIdleTimeout);
   if (!awaited_workers_.empty() && context_.clock.get_active_time() < deadline) return false;
   if (size_t item_budget = kStepItemCount; !jobs_.accept_reported_results(item_budget)) return true;
   finish_recovery();

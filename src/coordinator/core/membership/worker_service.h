@@ -59,6 +59,8 @@ class WorkerService {
   std::set<WorkerId> awaited_workers_;  ///< Their registration or inventory is missing during recovery.
   std::set<WorkerId> paging_workers_;   ///< They have not reported all their finished tasks.
   std::optional<Duration> last_report_time_;
+  std::set<WorkerId> unregistered_workers_;  ///< Of the previous leader, until their first registration.
+  Duration last_registration_time_{};        ///< Of one of those.
   /// The running attempts of lost jobs. Releasing their job would kill them.
   std::map<WorkerId, std::map<JobId, std::set<AttemptId>>> lost_job_attempts_;
 };
