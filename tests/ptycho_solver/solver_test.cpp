@@ -373,5 +373,29 @@ TEST_P(ShareHistoryTest, GivesTheSameBitsWithFollowersAndHandoffsAndAfterTheirCh
   }
 }
 
+TEST_P(ShareHistoryTest, GivesTheSameBitsAndCompleteCheckpointsWithoutANodeThatCannotFollow) {
+  simulate_scan(400, 32, 60);
+  SolverParameters parameters = GetParam().parameters;
+  parameters.round_count = 72;
+  parameters.checkpoint_interval = 5;
+  const SolverResult expected = run_gang({1}, parameters).value();
+  double detached_node_count = 0;
+  stage_.on_progress_reported = [&](const Progress& progress) {
+    detached_node_count = progress.metrics.at("detached_node_count");
+  };
+  for (Duration delay = 25ms; detached_node_count == 0; delay *= 2) {
+    ASSERT_LT(delay, 500ms);
+    stage_.on_work_reported = [&](uint32_t node, double, Duration) {
+      if (node == 3) std::this_thread::sleep_for(delay);
+    };
+    ASSERT_TRUE(are_identical(run_gang({1, 1, 1, 2, 1, 1}, parameters).value(), expected));
+  }
+  stage_.on_work_reported = nullptr;
+  parameters.checkpoint_interval = 0;
+  for (stage_.restored_round = 10; stage_.restored_round < parameters.round_count;
+       stage_.restored_round += 15)
+    EXPECT_TRUE(are_identical(run_gang({1, 1}, parameters).value(), expected)) << stage_.restored_round;
+}
+
 }  // namespace
 }  // namespace lockstep::ptycho

@@ -4,7 +4,6 @@
 #include "ptycho/solver/model/propagation.h"
 #include "ptycho/solver/model/starting_point.h"
 #include "ptycho/solver/node_cores.h"
-#include "ptycho/solver/reduce_fields.h"
 #include "ptycho/solver/rounds/checkpoints.h"
 #include "ptycho/solver/rounds/previews.h"
 #include "ptycho/solver/rounds/reconstruction.h"
@@ -44,38 +43,37 @@ class PhaseTimer {
   std::map<std::string, double> seconds_{{"checkpoint", 0}};
 };
 
-void report_progress(Gang& gang, const NodeState& state, const Reconstruction& reconstruction,
-                     int32_t computing_rank_count, double error) {
-  gang.report_progress(
-      {.completed_count = reconstruction.get_round(),
-       .total_count = state.parameters.round_count,
-       .metrics = {{"error", error},
-                   {"slowest_rank", reconstruction.get_statistics().slowest_rank},
-                   {"computing_rank_count", computing_rank_count},
-                   {"handed_off_frame_count", reconstruction.get_statistics().handed_off_frame_count},
-                   {"follower_round_count", reconstruction.get_statistics().follower_round_count},
-                   {"used_frame_count", state.frames.scan.frame_count},
-                   {"rejected_frame_count", state.frames.scan.rejection_count},
-                   {"duplicate_frame_count", state.frames.scan.duplicate_count}}});
+void report_progress(Gang& gang, const NodeState& state, const Reconstruction& reconstruction, double error) {
+  const RoundStatistics& statistics = reconstruction.get_statistics();
+  gang.report_progress({.completed_count = reconstruction.get_round(),
+                        .total_count = state.parameters.round_count,
+                        .metrics = {{"error", error},
+                                    {"slowest_rank", statistics.slowest_rank},
+                                    {"computing_rank_count", statistics.computing_rank_count},
+                                    {"handed_off_frame_count", statistics.handed_off_frame_count},
+                                    {"detached_node_count",
+                                     std::ranges::count(reconstruction.get_roles(), NodeRole::kDetached)},
+                                    {"follower_round_count", statistics.follower_round_count},
+                                    {"used_frame_count", state.frames.scan.frame_count},
+                                    {"rejected_frame_count", state.frames.scan.rejection_count},
+                                    {"duplicate_frame_count", state.frames.scan.duplicate_count}}});
 }
 
 Status run_team_rounds(Gang& gang, const NodeState& state, Reconstruction& reconstruction,
-                       PreviewPublisher& previews, CheckpointSaver& checkpoints, int32_t computing_rank_count,
-                       PhaseTimer& timer) {
+                       PreviewPublisher& previews, CheckpointSaver& checkpoints, PhaseTimer& timer) {
   timer.end_phase("setup");
   gang.end_phase("setup");
   const uint32_t round_count = state.parameters.round_count;
   Duration stall_timeout = kMinimumStallTimeout;
   for (uint32_t round = reconstruction.get_round(); round < round_count; ++round) {
     const TimePoint round_start_time = Clock::now();
+    if (round > 0 && round % kPreviewInterval == 0) LOCKSTEP_RETURN_IF_ERROR(previews.update_previews());
+    if (round % kPreviewInterval == kPreviewDelay)
+      LOCKSTEP_RETURN_IF_ERROR(previews.publish_pending_previews());
     reconstruction.start_gradients();
     // A round's error is known when its probe gradient has been applied.
     if (gang.rank() == 0 && state.scalars->latest_error)
-      report_progress(gang, state, reconstruction, computing_rank_count, *state.scalars->latest_error);
-    if (round > 0 && round % kPreviewInterval == 0)
-      LOCKSTEP_RETURN_IF_ERROR(previews.update_previews(reconstruction.get_object()));
-    if (round % kPreviewInterval == kPreviewDelay)
-      LOCKSTEP_RETURN_IF_ERROR(previews.publish_pending_previews());
+      report_progress(gang, state, reconstruction, *state.scalars->latest_error);
     timer.end_phase("compute");
     LOCKSTEP_RETURN_IF_ERROR(checkpoints.advance_checkpoints());
     timer.end_phase("checkpoint");
@@ -89,24 +87,23 @@ Status run_team_rounds(Gang& gang, const NodeState& state, Reconstruction& recon
   }
   gang.communicator().set_stall_timeout({});
   LOCKSTEP_RETURN_IF_ERROR(checkpoints.advance_checkpoints());
-  LOCKSTEP_RETURN_IF_ERROR(previews.update_previews(reconstruction.get_object()));
+  LOCKSTEP_RETURN_IF_ERROR(previews.update_previews());
   LOCKSTEP_RETURN_IF_ERROR(reconstruction.finish_rounds());
   LOCKSTEP_RETURN_IF_ERROR(previews.publish_pending_previews());
-  if (gang.rank() == 0)
-    report_progress(gang, state, reconstruction, computing_rank_count, reconstruction.get_final_error());
+  if (gang.rank() == 0) report_progress(gang, state, reconstruction, reconstruction.get_final_error());
   return {};
 }
 
 Status run_rounds(Gang& gang, const NodeState& state, Reconstruction& reconstruction, PhaseTimer& timer) {
-  using RankCountSum = PendingSum<int32_t, int32_t>;
-  LOCKSTEP_ASSIGN_OR_RETURN(RankCountSum rank_count_sum,
-                            RankCountSum::start(gang.communicator(), reconstruction.get_team().is_member()));
-  LOCKSTEP_ASSIGN_OR_RETURN(PreviewPublisher previews, PreviewPublisher::create(gang, state));
-  LOCKSTEP_ASSIGN_OR_RETURN(CheckpointSaver checkpoints,
-                            CheckpointSaver::create(gang, state, reconstruction));
-  LOCKSTEP_ASSIGN_OR_RETURN(const int32_t computing_rank_count, rank_count_sum.wait());
-  LOCKSTEP_RETURN_IF_ERROR(reconstruction.run_on_team([&] {
-    return run_team_rounds(gang, state, reconstruction, previews, checkpoints, computing_rank_count, timer);
+  LOCKSTEP_RETURN_IF_ERROR(reconstruction.run_on_team([&]() -> Status {
+    PreviewPublisher previews(gang, state, reconstruction);
+    LOCKSTEP_ASSIGN_OR_RETURN(CheckpointSaver checkpoints,
+                              CheckpointSaver::create(gang, state, reconstruction));
+    const Status status = run_team_rounds(gang, state, reconstruction, previews, checkpoints, timer);
+    if (status.code() != ErrorCode::kCancelled || !reconstruction.is_detached()) return status;
+    gang.communicator().set_stall_timeout({});
+    LOCKSTEP_RETURN_IF_ERROR(reconstruction.leave_rounds());
+    return checkpoints.save_remaining_checkpoints();
   }));
   timer.end_phase("compute");
   gang.end_phase("rounds");
@@ -162,9 +159,11 @@ Result<std::optional<StartingPoint>> reconstruct_scan(Gang& gang, SolverInput& i
       gang.rank() == 0 ? convert_to_probe(state.probe, input.frames.scan.frame_shape) : Probe();
   LOCKSTEP_ASSIGN_OR_RETURN(const bool is_curvature_reversed,
                             detect_reversed_curvature(gang, input.given.probe, final_probe));
-  const FitQuality fit{reconstruction.get_final_error(), input.statistics.error_scale,
-                       compute_coverage(input.frames.scan, compute_beam_area(state.probe_intensity)),
-                       input.given.coverage, is_curvature_reversed};
+  FitQuality fit{reconstruction.get_final_error(), input.statistics.error_scale,
+                 compute_coverage(input.frames.scan, compute_beam_area(state.probe_intensity)),
+                 input.given.coverage, is_curvature_reversed};
+  if (reconstruction.has_detached_nodes())
+    LOCKSTEP_RETURN_IF_ERROR(gang.communicator().broadcast(std::as_writable_bytes(std::span(&fit, 1)), 0));
   ScanModel model = state.model;
   LOCKSTEP_ASSIGN_OR_RETURN(const ProbeChoice probe_choice,
                             review_model(gang, input, final_probe, fit, model));
@@ -175,7 +174,7 @@ Result<std::optional<StartingPoint>> reconstruct_scan(Gang& gang, SolverInput& i
     return std::optional(
         StartingPoint{model, uses_twin ? make_twin_probe(input.given.probe) : input.given.probe});
   }
-  LOCKSTEP_RETURN_IF_ERROR(write_solver_output(gang, state, model, fit, timer.get_seconds()));
+  LOCKSTEP_RETURN_IF_ERROR(write_solver_output(gang, state, reconstruction, model, fit, timer.get_seconds()));
   gang.end_phase("output");
   return std::optional<StartingPoint>();
 }

@@ -5,9 +5,9 @@
 namespace lockstep::ptycho {
 namespace {
 
-Status write_owned_patches(Gang& gang, const NodeState& state) {
+Status write_patches(Gang& gang, const NodeState& state, std::span<const Rectangle> patches) {
   std::vector<Complex> values;
-  for (const Rectangle& patch : state.region.owned_patches) {
+  for (const Rectangle& patch : patches) {
     const PlanarView<float> object = state.region.get_view(state.object, patch);
     values.clear();
     for (int64_t row = 0; row < patch.row_count; ++row) {
@@ -21,12 +21,11 @@ Status write_owned_patches(Gang& gang, const NodeState& state) {
   return {};
 }
 
-std::string encode_rank_frames(const Communicator& communicator, const NodeState& state) {
+/// Lists the frames of the last pass, so that the reader would notice one that two nodes processed, or none.
+std::string encode_rank_frames(const NodeState& state, std::span<const uint32_t> frame_indices) {
   FrameList frames = state.frames.unused_frames;
-  if (communicator.local_rank() == 0) {
-    for (size_t index = 0; index < state.frames.positions.size(); ++index)
-      frames.used_frames.push_back({state.frames.frame_indices[index], state.get_position(index)});
-  }
+  for (const uint32_t index : frame_indices)
+    frames.used_frames.push_back({state.frames.frame_indices[index], state.get_position(index)});
   return encode_frame_list_record(frames);
 }
 
@@ -62,10 +61,12 @@ ModelSummary summarize_model(const ScanModel& model, const AxisConvention& conve
 
 }  // namespace
 
-Status write_solver_output(Gang& gang, const NodeState& state, const ScanModel& model, const FitQuality& fit,
+Status write_solver_output(Gang& gang, const NodeState& state, const Reconstruction& reconstruction,
+                           const ScanModel& model, const FitQuality& fit,
                            std::map<std::string, double> phase_seconds) {
-  LOCKSTEP_RETURN_IF_ERROR(write_through_first_rank(gang, encode_rank_frames(gang.communicator(), state)));
-  if (gang.communicator().local_rank() == 0) LOCKSTEP_RETURN_IF_ERROR(write_owned_patches(gang, state));
+  LOCKSTEP_RETURN_IF_ERROR(
+      write_through_first_rank(gang, encode_rank_frames(state, reconstruction.get_result_frames())));
+  LOCKSTEP_RETURN_IF_ERROR(write_patches(gang, state, reconstruction.get_result_patches()));
   if (gang.rank() != 0) return {};
   const UpdateRule& rule = state.rule;
   LOCKSTEP_RETURN_IF_ERROR(gang.write_record(

@@ -15,7 +15,7 @@ struct NodeCapacity {
 
 /// Each frame is a work item. The home of its group is its owner.
 struct HolderPlan {
-  std::vector<WorkGroup> groups;
+  std::vector<WorkGroup> groups;        ///< By ascending home.
   std::vector<uint32_t> group_indices;  ///< Of each frame.
   std::vector<uint32_t> item_ids;       ///< Of each frame.
 };

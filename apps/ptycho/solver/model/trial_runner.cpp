@@ -13,7 +13,8 @@ constexpr int64_t kMaximumScannedSide = 128;
 constexpr int64_t kMaximumWindowMargin = 32;
 
 /// Collective. Returns the centre of the object on rank 0.
-Result<ObjectWindow> gather_object_window(Communicator& communicator, const NodeState& state) {
+Result<ObjectWindow> gather_object_window(Communicator& communicator, const NodeState& state,
+                                          std::span<const Rectangle> patches) {
   const FrameShape object = state.frames.scan.object_shape;
   const FrameShape frame = state.frames.scan.frame_shape;
   const int64_t margin =
@@ -27,9 +28,9 @@ Result<ObjectWindow> gather_object_window(Communicator& communicator, const Node
   LOCKSTEP_ASSIGN_OR_RETURN(const SharedBuffer buffer,
                             communicator.allocate_node_buffer(height * width * sizeof(Complex)));
   const std::span<Complex> values = buffer.as_span<Complex>();
-  for (const Rectangle& patch : state.region.owned_patches) {
+  for (const Rectangle& patch : patches) {
     const Rectangle area = patch.intersect(window);
-    if (area.is_empty() || communicator.local_rank() != 0) continue;
+    if (area.is_empty()) continue;
     const PlanarView<float> view = state.region.get_view(state.object, area);
     for (int64_t row = 0; row < area.row_count; ++row) {
       for (int64_t column = 0; column < area.column_count; ++column) {
@@ -82,7 +83,9 @@ Result<std::vector<TrialResult>> run_trials(Gang& gang, const TrialSample& sampl
       results[index].probe = convert_to_probe(state.probe, state.frames.scan.frame_shape);
     }
     if (options.returns_object) {
-      LOCKSTEP_ASSIGN_OR_RETURN(results[index].object, gather_object_window(gang.communicator(), state));
+      LOCKSTEP_ASSIGN_OR_RETURN(
+          results[index].object,
+          gather_object_window(gang.communicator(), state, reconstruction.get_result_patches()));
     }
   }
   return results;

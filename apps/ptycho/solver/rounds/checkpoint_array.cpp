@@ -55,9 +55,7 @@ Result<CheckpointArray> CheckpointArray::create(Communicator& communicator, cons
                                                 bool is_compact) {
   CheckpointArray array(state, is_compact);
   LOCKSTEP_ASSIGN_OR_RETURN(array.buffer_,
-                            communicator.allocate_buffer(communicator.local_rank() == 0
-                                                             ? state.object.size() * array.element_size_bytes_
-                                                             : 0));
+                            communicator.allocate_buffer(state.object.size() * array.element_size_bytes_));
   return array;
 }
 
@@ -107,6 +105,7 @@ RegionArray CheckpointArray::describe_patches(std::span<const Rectangle> patches
                              &buffer_.bytes()[get_element_index(patch) * element_size_bytes_],
                              region.stride * element_size_bytes_});
   }
+  array.stored_tile_count = region.used_tile_count;
   return array;
 }
 

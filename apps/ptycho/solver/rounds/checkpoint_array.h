@@ -11,7 +11,7 @@ enum class CopyDirection { kSave, kRestore };
 /// its velocity and of each pending sum.
 class CheckpointArray {
  public:
-  /// Only a node's first rank gets memory. With `is_compact` the fields have the formats of short_float.h,
+  /// With `is_compact` the fields have the formats of short_float.h,
   /// which is exact only after a multiple of kRoundingInterval rounds. `state` must outlive the result.
   static Result<CheckpointArray> create(Communicator& communicator, const NodeState& state, bool is_compact);
 

@@ -5,26 +5,26 @@
 
 namespace lockstep::ptycho {
 
-/// An array in which each node has some rows, with the corrections of its own frames. No node needs those of
-/// all frames, neither to save them nor to restore them on another placement.
+/// An array in which each group of frames has some rows, which one of its holders writes. No node needs the
+/// corrections of all frames, neither to save them nor to restore them on another placement.
 class CheckpointCorrections {
  public:
-  /// Which rows a node has stored. The checkpoint's shared state lists all of them.
+  /// The rows of one node's own frames. The checkpoint's shared state lists all of them.
   struct Writer {
     Rectangle area;  ///< As in SharedRegion::node_areas.
     Rectangle rows;
   };
 
-  /// `state` has refined positions, and must outlive this object.
+  /// `state` has refined positions, and must outlive this object. Runs on a node's first rank.
   CheckpointCorrections(const Communicator& communicator, const NodeState& state);
 
-  /// Only valid on a node's first rank.
   std::span<const Writer> get_writers() const { return writers_; }
-  /// Has a patch only on a node's first rank.
-  RegionArray describe_array();
-  /// Stores the state's `corrections` as both the current and the next ones.
-  void copy_corrections();
+  /// Copies the state's `corrections` as both the current and the next ones, for each group of which this
+  /// node is the first holder that works.
+  void copy_corrections(std::span<const NodeRole> roles);
   void copy_next_corrections();
+  /// Has the patches of the latest copy_corrections, unless it has returned them before.
+  RegionArray take_array();
 
   /// Restores both arrays for the node's held frames from array `array_index`.
   static Status restore_corrections(Gang& gang, size_t array_index, std::span<const Writer> writers,
@@ -38,12 +38,21 @@ class CheckpointCorrections {
     std::array<float, 2> next_correction{};
   };
 
+  struct HeldGroup {
+    const WorkGroup* group = nullptr;
+    Rectangle rows;
+    std::vector<uint32_t> frame_indices;
+    std::vector<Entry> entries;
+    bool is_copied = false;
+  };
+
   static ArrayPatch make_patch(const Rectangle& rows, std::vector<Entry>& entries);
 
   const NodeState* state_;
+  uint32_t node_index_;
+  int64_t tile_side_ = 0;
   std::vector<Writer> writers_;
-  std::optional<Rectangle> own_rows_;
-  std::vector<Entry> entries_;
+  std::vector<HeldGroup> groups_;
 };
 
 }  // namespace lockstep::ptycho

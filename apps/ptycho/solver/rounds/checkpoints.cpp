@@ -47,9 +47,9 @@ CheckpointSaver::CheckpointSaver(Gang& gang, const NodeState& state, Reconstruct
     : gang_(&gang),
       state_(&state),
       reconstruction_(&reconstruction),
-      first_round_(reconstruction.get_round()),
       shared_(std::move(shared)),
-      array_(std::move(array)) {
+      array_(std::move(array)),
+      checkpoint_round_(reconstruction.get_round()) {
   if (!shared_.writers.empty()) corrections_.emplace(gang.communicator(), state);
 }
 
@@ -63,34 +63,37 @@ Result<CheckpointSaver> CheckpointSaver::create(Gang& gang, const NodeState& sta
   LOCKSTEP_ASSIGN_OR_RETURN(CheckpointArray array,
                             CheckpointArray::create(gang.communicator(), state, is_compact));
   if (gang.rank() == 0) *shared.header = {state.model, is_compact, writer_count};
-  CheckpointSaver saver(gang, state, reconstruction, std::move(shared), std::move(array));
-  if (state.parameters.checkpoint_interval > 0)
-    LOCKSTEP_RETURN_IF_ERROR(gang.plan_checkpoint(saver.describe_checkpoint()));
-  return saver;
+  return CheckpointSaver(gang, state, reconstruction, std::move(shared), std::move(array));
 }
 
-CheckpointState CheckpointSaver::describe_checkpoint() {
-  const bool is_first_rank = gang_->communicator().local_rank() == 0;
-  CheckpointState checkpoint{
-      .shared_state = shared_.buffer.bytes(),
-      .arrays = {array_.describe_patches(is_first_rank ? state_->region.owned_patches
-                                                       : std::span<const Rectangle>())},
-      .layout_version = state_->model.discarded_round_count + first_round_,
-      .maximum_pending_count = kPendingCheckpointCount};
-  if (corrections_) checkpoint.arrays.push_back(corrections_->describe_array());
-  return checkpoint;
+Status CheckpointSaver::save_checkpoint() {
+  save_round_.reset();
+  CheckpointState checkpoint{.shared_state = shared_.buffer.bytes(),
+                             .arrays = {array_.describe_patches(std::exchange(patches_, {}))},
+                             .maximum_pending_count = kPendingCheckpointCount};
+  if (corrections_) checkpoint.arrays.push_back(corrections_->take_array());
+  return gang_->save_checkpoint(state_->model.discarded_round_count + checkpoint_round_, checkpoint);
+}
+
+Status CheckpointSaver::save_remaining_checkpoints() {
+  if (save_round_) LOCKSTEP_RETURN_IF_ERROR(save_checkpoint());
+  const uint64_t interval = state_->parameters.checkpoint_interval;
+  if (interval == 0) return {};
+  for (uint64_t round = (checkpoint_round_ / interval + 1) * interval; round < state_->rule.round_count;
+       round += interval) {
+    checkpoint_round_ = static_cast<uint32_t>(round);
+    LOCKSTEP_RETURN_IF_ERROR(save_checkpoint());
+  }
+  return {};
 }
 
 Status CheckpointSaver::advance_checkpoints() {
   const uint32_t round = reconstruction_->get_round();
-  if (save_round_ == round) {
-    save_round_.reset();
-    LOCKSTEP_RETURN_IF_ERROR(gang_->save_checkpoint(state_->model.discarded_round_count + checkpoint_round_,
-                                                    describe_checkpoint()));
-  }
+  if (save_round_ == round) LOCKSTEP_RETURN_IF_ERROR(save_checkpoint());
   const uint32_t interval = state_->parameters.checkpoint_interval;
   const UpdateRule& rule = state_->rule;
-  if (interval == 0 || round % interval != 0 || round == first_round_ || round == rule.round_count) return {};
+  if (interval == 0 || round % interval != 0 || round == checkpoint_round_ || round == rule.round_count)
+    return {};
   checkpoint_round_ = round;
   save_round_ = round + std::min({std::max(rule.object_delay + kErrorSumDelay, rule.probe_delay), interval,
                                   rule.round_count - round});
@@ -100,9 +103,10 @@ Status CheckpointSaver::advance_checkpoints() {
 }
 
 void CheckpointSaver::copy_state() {
-  for (const Rectangle& patch : state_->region.owned_patches)
+  patches_ = reconstruction_->list_stored_patches();
+  for (const Rectangle& patch : patches_)
     array_.copy_object(CopyDirection::kSave, patch, reconstruction_->get_object());
-  if (corrections_) corrections_->copy_corrections();
+  if (corrections_) corrections_->copy_corrections(reconstruction_->get_roles());
   if (gang_->rank() != 0) return;
   std::ranges::copy(state_->replicated_buffer.bytes(), shared_.replicated_state.begin());
   if (corrections_) std::ranges::copy(corrections_->get_writers(), shared_.writers.begin());
@@ -119,8 +123,7 @@ Status CheckpointSaver::copy_pending_sums() {
   for (uint32_t pending = get_first_pending_round(round, rule.object_delay);
        is_due(pending, rule.object_delay); ++pending) {
     LOCKSTEP_RETURN_IF_ERROR(reconstruction_->wait_for_object_sums(pending));
-    for (const Rectangle& patch : state_->region.owned_patches)
-      array_.copy_sums(CopyDirection::kSave, patch, pending);
+    for (const Rectangle& patch : patches_) array_.copy_sums(CopyDirection::kSave, patch, pending);
     if (corrections_ && state_->scalars->next_weight_round == pending) corrections_->copy_next_corrections();
   }
   for (uint32_t pending = get_first_pending_round(round, rule.probe_delay); is_due(pending, rule.probe_delay);
@@ -130,7 +133,7 @@ Status CheckpointSaver::copy_pending_sums() {
     state_->get_probe_sums(pending).copy_sums(shared_.probe_sums[rule.get_probe_slot(pending)]);
   }
   if (!is_last_round) return {};
-  LOCKSTEP_RETURN_IF_ERROR(reconstruction_->wait_for_error_sum());
+  LOCKSTEP_RETURN_IF_ERROR(reconstruction_->wait_for_error_sums(checkpoint_round_));
   if (gang_->rank() == 0)
     std::ranges::copy(state_->error_sums.first(checkpoint_round_), shared_.errors.begin());
   return {};

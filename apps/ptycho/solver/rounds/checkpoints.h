@@ -32,7 +32,7 @@ struct SharedSnapshot {
 /// first rank calls the methods in Reconstruction::run_on_team.
 class CheckpointSaver {
  public:
-  /// Collective. Precedes Reconstruction::run_on_team. The arguments must outlive the result.
+  /// The arguments must outlive the result.
   static Result<CheckpointSaver> create(Gang& gang, const NodeState& state, Reconstruction& reconstruction);
 
   /// Between start_gradients and compute_gradients, and after the last round. Saves the checkpoint whose copy
@@ -40,22 +40,24 @@ class CheckpointSaver {
   Status advance_checkpoints();
   /// Between compute_gradients and apply_gradients.
   Status copy_pending_sums();
+  /// Follows Reconstruction::leave_rounds. A commit needs every rank's vote, but no data from this node.
+  Status save_remaining_checkpoints();
 
  private:
   CheckpointSaver(Gang& gang, const NodeState& state, Reconstruction& reconstruction, SharedSnapshot shared,
                   CheckpointArray array);
 
-  CheckpointState describe_checkpoint();
+  Status save_checkpoint();
   void copy_state();
 
   Gang* gang_;
   const NodeState* state_;
   Reconstruction* reconstruction_;
-  uint32_t first_round_;
   SharedSnapshot shared_;
   CheckpointArray array_;
   std::optional<CheckpointCorrections> corrections_;
-  uint32_t checkpoint_round_ = 0;
+  uint32_t checkpoint_round_;       ///< Of the latest checkpoint that was copied or restored.
+  std::vector<Rectangle> patches_;  ///< What this node stores of that checkpoint.
   /// The checkpoint of `checkpoint_round_` is saved at the start of this round. Empty if none is in progress.
   std::optional<uint32_t> save_round_;
 };

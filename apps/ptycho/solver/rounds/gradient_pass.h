@@ -35,6 +35,9 @@ class GradientPass {
   Result<PassWork> finish_frames();
   /// Computes the frames that this node is handed until `is_done`. Adds the idle time to `total_wait`.
   Status wait_until(const std::function<bool()>& is_done, Duration& total_wait);
+  Status wait_for_sum(SumKey key, Duration& total_wait) {
+    return wait_until([&] { return sums_->is_complete(key); }, total_wait);
+  }
 
   /// Between rounds. Sums the weights of the assigned frames into `object_weights`.
   void start_weight_sum(SumKey key, WeightVersion version, uint32_t view_index);

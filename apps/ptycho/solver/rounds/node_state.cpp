@@ -43,9 +43,8 @@ Result<NodeState> allocate_node_state(Communicator& communicator, const SolverPa
                                       const NodeFrames& input, const ScanModel& model) {
   NodeState state{.parameters = parameters, .rule = make_update_rule(parameters, model), .model = model};
   LOCKSTEP_ASSIGN_OR_RETURN(state.frames, place_frames(communicator, input, model.placement));
-  RegionPlanner planner;
-  LOCKSTEP_RETURN_IF_ERROR(
-      planner.start_plan(communicator, state.frames, parameters.allreduce_mode, state.region));
+  LOCKSTEP_ASSIGN_OR_RETURN(state.region,
+                            plan_object_region(communicator, state.frames, parameters.allreduce_mode));
   state.has_shared_groups =
       std::ranges::any_of(input.groups, [](const WorkGroup& group) { return group.holder_count > 1; });
   state.sums_in_place = state.is_dense() || communicator.node_count() == 1;
@@ -68,7 +67,6 @@ Result<NodeState> allocate_node_state(Communicator& communicator, const SolverPa
                                    state.has_shared_groups ? communicator.node_count() : 0};
   std::vector<std::span<int32_t>> probe_sums(state.rule.get_probe_slot_count());
   state.object_sums.resize(state.rule.get_object_slot_count());
-  LOCKSTEP_RETURN_IF_ERROR(planner.finish_plan(communicator, state.region));
   NodeArrayAllocator local;
   local.add_array(state.object, element_count);
   local.add_array(state.object_velocity, state.rule.object_gains.momentum > 0 ? element_count : 0);

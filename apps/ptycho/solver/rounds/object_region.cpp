@@ -22,12 +22,6 @@ Rectangle get_bounding_area(const NodeFrames& frames) {
   return get_reachable_area({top.row, left.column}, {bottom.row, right.column}, frames.scan);
 }
 
-int32_t make_claim(int32_t frame_count, const Communicator& communicator) {
-  const auto node_count = static_cast<int32_t>(communicator.node_count());
-  return std::min(frame_count, INT32_MAX / node_count - 1) * node_count +
-         static_cast<int32_t>(communicator.node_index());
-}
-
 /// Returns the pixels of each run of `tiles` for which `is_selected(row, column)` holds.
 template <typename Predicate>
 std::vector<Rectangle> find_tile_runs(ObjectTiling tiling, const Rectangle& tiles, const Rectangle& object,
@@ -66,72 +60,52 @@ Rectangle get_reachable_area(Position first, Position last, const ScanSummary& s
   return {begin.row, begin.column, end.end_row() - begin.row, end.end_column() - begin.column};
 }
 
-void RegionPlanner::add_node_frames(const Communicator& communicator, const NodeFrames& frames,
-                                    ObjectTiling tiling) const {
-  for (const Position& position : frames.positions) {
-    const Rectangle tiles = tiling.get_touched_tiles(get_reachable_area(position, position, frames.scan));
-    for (int64_t row = tiles.row; row < tiles.end_row(); ++row) {
-      for (int32_t& count :
-           frame_counts_.subspan(row * tile_column_count_ + tiles.column, tiles.column_count))
-        ++count;
-    }
-  }
-  std::ranges::transform(frame_counts_, claims_.begin(),
-                         [&](int32_t count) { return count > 0 ? make_claim(count, communicator) : 0; });
-}
-
-Status RegionPlanner::start_plan(Communicator& communicator, const NodeFrames& frames, AllreduceMode mode,
-                                 ObjectRegion& region) {
-  object_ = {0, 0, frames.scan.object_shape.height, frames.scan.object_shape.width};
-  const ObjectTiling tiling = select_tiling(object_);
-  const Rectangle object_tiles = tiling.get_touched_tiles(object_);
-  tile_column_count_ = object_tiles.column_count;
-  const size_t tile_count = object_tiles.row_count * object_tiles.column_count;
-  node_tiles_ = tiling.get_touched_tiles(get_bounding_area(frames));
-  const Rectangle area = object_.intersect(tiling.get_tile_pixels(node_tiles_));
-  const Rectangle bounds = mode == AllreduceMode::kDense ? object_ : area;
-  region = {
+Result<ObjectRegion> plan_object_region(Communicator& communicator, const NodeFrames& frames,
+                                        AllreduceMode mode) {
+  const Rectangle object{0, 0, frames.scan.object_shape.height, frames.scan.object_shape.width};
+  const ObjectTiling tiling = select_tiling(object);
+  const Rectangle object_tiles = tiling.get_touched_tiles(object);
+  const Rectangle node_tiles = tiling.get_touched_tiles(get_bounding_area(frames));
+  const Rectangle area = object.intersect(tiling.get_tile_pixels(node_tiles));
+  const Rectangle bounds = mode == AllreduceMode::kDense ? object : area;
+  ObjectRegion region{
       .tiling = tiling, .bounds = bounds, .stride = get_planar_stride(bounds.column_count), .area = area};
 
-  std::span<int32_t> sums;
+  std::span<Rectangle> node_areas;
+  std::span<int32_t> frame_counts;
   NodeArrayAllocator allocator;
-  const size_t area_value_count = communicator.node_count() * sizeof(Rectangle) / sizeof(int32_t);
-  allocator.add_array(sums, area_value_count + tile_count);
-  allocator.add_array(claims_, tile_count);
-  LOCKSTEP_ASSIGN_OR_RETURN(buffer_, allocator.allocate_arrays(communicator));
-  node_areas_ = {reinterpret_cast<Rectangle*>(sums.data()), communicator.node_count()};
-  frame_counts_ = sums.last(tile_count);
+  allocator.add_array(node_areas, communicator.node_count());
+  allocator.add_array(frame_counts, object_tiles.row_count * object_tiles.column_count);
+  LOCKSTEP_ASSIGN_OR_RETURN(const SharedBuffer buffer, allocator.allocate_arrays(communicator));
+  const auto get_frame_count = [&](int64_t row, int64_t column) -> int32_t& {
+    return frame_counts[row * object_tiles.column_count + column];
+  };
   if (communicator.local_rank() == 0) {
     // One node writes each area, so an integer sum copies its bits.
-    node_areas_[communicator.node_index()] = convert_to_planar(area);
-    add_node_frames(communicator, frames, tiling);
+    node_areas[communicator.node_index()] = convert_to_planar(area);
+    for (const Position& position : frames.positions) {
+      const Rectangle tiles = tiling.get_touched_tiles(get_reachable_area(position, position, frames.scan));
+      for (int64_t row = tiles.row; row < tiles.end_row(); ++row) {
+        for (int32_t& count : std::span(&get_frame_count(row, tiles.column), tiles.column_count)) ++count;
+      }
+    }
   }
-  count_request_ = communicator.start_node_allreduce(sums);
-  claim_request_ = communicator.start_node_allreduce(claims_, Reduction::kMaximum);
-  return {};
-}
+  LOCKSTEP_RETURN_IF_ERROR(communicator.start_node_allreduce(buffer.as_span<int32_t>()).wait());
 
-Status RegionPlanner::finish_plan(const Communicator& communicator, ObjectRegion& region) {
-  LOCKSTEP_RETURN_IF_ERROR(claim_request_.wait());
-  LOCKSTEP_RETURN_IF_ERROR(count_request_.wait());
-  const auto is_owned = [&](int64_t row, int64_t column) {
-    const int32_t claim = claims_[row * tile_column_count_ + column];
-    return claim > 0 && claim % communicator.node_count() == communicator.node_index();
-  };
-  region.owned_patches = find_tile_runs(region.tiling, node_tiles_, object_, is_owned);
-  region.patches = find_tile_runs(region.tiling, node_tiles_, object_, [&](int64_t row, int64_t column) {
-    return frame_counts_[row * tile_column_count_ + column] > 0;
+  region.patches = find_tile_runs(tiling, node_tiles, object, [&](int64_t row, int64_t column) {
+    return get_frame_count(row, column) > 0;
   });
+  region.maximum_overlap = static_cast<uint32_t>(std::ranges::max(frame_counts));
+  region.used_tile_count = frame_counts.size() - std::ranges::count(frame_counts, 0);
   if (communicator.local_rank() == 0) {
     region.gang_region =
-        std::make_shared<SharedRegion>(SharedRegion{2 * object_.row_count,
-                                                    object_.column_count,
-                                                    region.tiling.tile_width,
-                                                    {node_areas_.begin(), node_areas_.end()},
-                                                    {frame_counts_.begin(), frame_counts_.end()}});
+        std::make_shared<SharedRegion>(SharedRegion{2 * object.row_count,
+                                                    object.column_count,
+                                                    tiling.tile_width,
+                                                    {node_areas.begin(), node_areas.end()},
+                                                    {frame_counts.begin(), frame_counts.end()}});
   }
-  region.maximum_overlap = static_cast<uint32_t>(std::ranges::max(frame_counts_));
-  return {};
+  return region;
 }
 
 }  // namespace lockstep::ptycho

@@ -24,12 +24,12 @@ inline Rectangle convert_to_planar(const Rectangle& area) {
 /// Rectangles are in object pixels. A patch is a run of tiles in one row of tiles, clipped to the object.
 struct ObjectRegion {
   ObjectTiling tiling;
-  Rectangle bounds;                      ///< What the node's arrays span.
-  size_t stride = 0;                     ///< PlanarView::stride of those arrays.
-  Rectangle area;                        ///< The tiles around the node's held frames.
-  std::vector<Rectangle> patches;        ///< The tiles in `area` that any frame of the scan touches.
-  std::vector<Rectangle> owned_patches;  ///< Those that this node stores. Each touched tile has one owner.
-  uint32_t maximum_overlap = 0;          ///< The most frames of the scan that touch one tile.
+  Rectangle bounds;                ///< What the node's arrays span.
+  size_t stride = 0;               ///< PlanarView::stride of those arrays.
+  Rectangle area;                  ///< The tiles around the node's held frames.
+  std::vector<Rectangle> patches;  ///< The tiles in `area` that any frame of the scan touches.
+  uint32_t maximum_overlap = 0;    ///< The most frames of the scan that touch one tile.
+  uint64_t used_tile_count = 0;    ///< The tiles that any frame of the scan touches.
   /// The `area` of each node and the frames on each tile, in the engine's coordinates. Only on the first
   /// rank.
   std::shared_ptr<const SharedRegion> gang_region;
@@ -59,30 +59,8 @@ inline Rectangle get_frame_area(Position position, FrameShape shape) {
 /// Returns the pixels that a frame with an uncorrected position from `first` to `last` can cover.
 Rectangle get_reachable_area(Position first, Position last, const ScanSummary& scan);
 
-/// Plans a region in two steps, between which other collectives may run. Both steps are collective.
-class RegionPlanner {
- public:
-  /// Sets the `tiling`, `bounds`, `stride` and `area` of `region`. In dense mode the bounds are the whole
-  /// object.
-  Status start_plan(Communicator& communicator, const NodeFrames& frames, AllreduceMode mode,
-                    ObjectRegion& region);
-  /// Sets the remaining fields.
-  Status finish_plan(const Communicator& communicator, ObjectRegion& region);
-
- private:
-  void add_node_frames(const Communicator& communicator, const NodeFrames& frames, ObjectTiling tiling) const;
-
-  Rectangle object_;
-  Rectangle node_tiles_;
-  int64_t tile_column_count_ = 0;
-  // Row-major maps of all tiles of the object.
-  std::span<int32_t> frame_counts_;
-  /// The greatest claim owns a tile: that of the node with the most own frames on it.
-  std::span<int32_t> claims_;
-  std::span<Rectangle> node_areas_;
-  SharedBuffer buffer_;
-  Request count_request_;
-  Request claim_request_;
-};
+/// Collective. In dense mode the bounds are the whole object.
+Result<ObjectRegion> plan_object_region(Communicator& communicator, const NodeFrames& frames,
+                                        AllreduceMode mode);
 
 }  // namespace lockstep::ptycho

@@ -54,55 +54,50 @@ Status publish_preview_images(Gang& gang, const ComplexImage& object, const Prob
   return publish_image(gang, "probe", probe.shape, probe.values, get_amplitude);
 }
 
-PreviewPublisher::PreviewPublisher(Gang& gang, const NodeState& state) : gang_(&gang), state_(&state) {
+PreviewPublisher::PreviewPublisher(Gang& gang, const NodeState& state, Reconstruction& reconstruction)
+    : gang_(&gang), reconstruction_(&reconstruction), state_(&state) {
   const auto [height, width] = state.frames.scan.object_shape;
   step_ = compute_preview_step({height, width});
   shape_ = {static_cast<uint32_t>(divide_rounding_up(height, step_)),
             static_cast<uint32_t>(divide_rounding_up(width, step_))};
 }
 
-Result<PreviewPublisher> PreviewPublisher::create(Gang& gang, const NodeState& state) {
-  PreviewPublisher publisher(gang, state);
-  LOCKSTEP_ASSIGN_OR_RETURN(publisher.samples_, gang.communicator().allocate_node_buffer(
-                                                    2 * publisher.shape_.pixel_count() * sizeof(int32_t)));
-  return publisher;
-}
-
-Status PreviewPublisher::update_previews(std::span<float> object) {
+Status PreviewPublisher::update_previews() {
   LOCKSTEP_RETURN_IF_ERROR(publish_pending_previews());
-  sample_owned_patches(object);
-  request_ = gang_->communicator().start_node_reduce(samples_.as_span<int32_t>());
+  sample_stored_patches();
+  reconstruction_->start_preview_sum(samples_);
+  pending_round_ = reconstruction_->get_round();
   return {};
 }
 
 Status PreviewPublisher::publish_pending_previews() {
-  if (!request_) return {};
-  LOCKSTEP_RETURN_IF_ERROR(std::exchange(request_, std::nullopt)->wait());
+  if (!pending_round_) return {};
+  LOCKSTEP_RETURN_IF_ERROR(
+      reconstruction_->wait_for_preview_sum(*std::exchange(pending_round_, std::nullopt)));
   return gang_->rank() == 0 ? publish_images() : Status();
 }
 
-void PreviewPublisher::sample_owned_patches(std::span<float> object) const {
-  const std::span<int32_t> samples = samples_.as_span<int32_t>();
-  std::ranges::fill(samples, 0);
-  for (const Rectangle& patch : state_->region.owned_patches) {
+void PreviewPublisher::sample_stored_patches() {
+  const std::span<float> object = reconstruction_->get_object();
+  samples_.assign(2 * shape_.pixel_count(), 0);
+  for (const Rectangle& patch : reconstruction_->list_stored_patches()) {
     for (int64_t row = divide_rounding_up(patch.row, step_); row * step_ < patch.end_row(); ++row) {
       for (int64_t column = divide_rounding_up(patch.column, step_); column * step_ < patch.end_column();
            ++column) {
         const PlanarView<float> pixel = state_->region.get_view(object, {row * step_, column * step_});
         const size_t index = 2 * (row * shape_.width + column);
-        samples[index] = quantize_term(*pixel.get_real_row(0), kSampleQuantization);
-        samples[index + 1] = quantize_term(*pixel.get_imaginary_row(0), kSampleQuantization);
+        samples_[index] = quantize_term(*pixel.get_real_row(0), kSampleQuantization);
+        samples_[index + 1] = quantize_term(*pixel.get_imaginary_row(0), kSampleQuantization);
       }
     }
   }
 }
 
 Status PreviewPublisher::publish_images() const {
-  const std::span<const int32_t> samples = samples_.as_span<int32_t>();
   ComplexImage object{shape_.height, shape_.width, std::vector<Complex>(shape_.pixel_count())};
   for (size_t index = 0; index < object.values.size(); ++index) {
-    object.values[index] = {static_cast<float>(samples[2 * index]),
-                            static_cast<float>(samples[2 * index + 1])};
+    object.values[index] = {static_cast<float>(samples_[2 * index]),
+                            static_cast<float>(samples_[2 * index + 1])};
   }
   const Probe first_mode = convert_to_probe(state_->probe.first(state_->get_probe_layout().get_block_count()),
                                             state_->frames.scan.frame_shape);

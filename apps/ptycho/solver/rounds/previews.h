@@ -1,7 +1,7 @@
 // Live images of a running reconstruction.
 #pragma once
 
-#include "ptycho/solver/rounds/node_state.h"
+#include "ptycho/solver/rounds/reconstruction.h"
 
 namespace lockstep::ptycho {
 
@@ -12,30 +12,29 @@ int64_t compute_preview_step(FrameShape object_shape);
 Status publish_preview_images(Gang& gang, const ComplexImage& object, const Probe& probe);
 
 /// Collects a subsampled object in the background, and publishes "phase", "amplitude" and "probe" from rank
-/// 0.
+/// 0. Each node's first rank uses one in Reconstruction::run_on_team.
 class PreviewPublisher {
  public:
-  /// Collective. `gang` and `state` must outlive the result.
-  static Result<PreviewPublisher> create(Gang& gang, const NodeState& state);
+  /// The arguments must outlive this object.
+  PreviewPublisher(Gang& gang, const NodeState& state, Reconstruction& reconstruction);
 
-  /// Each node's first rank calls these two. Publishes the images of the previous call, and starts to
-  /// collect those of `object`.
-  Status update_previews(std::span<float> object);
-  /// Waits for the last images and publishes them.
+  /// Publishes the images of the previous call, and starts to collect those of the current round.
+  Status update_previews();
+  /// Waits for the last images and publishes them. It must not come between start_gradients and
+  /// compute_gradients, like update_previews.
   Status publish_pending_previews();
 
  private:
-  PreviewPublisher(Gang& gang, const NodeState& state);
-
-  void sample_owned_patches(std::span<float> object) const;
+  void sample_stored_patches();
   Status publish_images() const;
 
   Gang* gang_;
+  Reconstruction* reconstruction_;
   const NodeState* state_;
   int64_t step_;  ///< The object pixels per preview pixel, in each dimension.
   FrameShape shape_;
-  SharedBuffer samples_;  ///< Pairs of fixed-point real and imaginary parts.
-  std::optional<Request> request_;
+  std::vector<int32_t> samples_;  ///< Pairs of fixed-point real and imaginary parts.
+  std::optional<uint32_t> pending_round_;
 };
 
 }  // namespace lockstep::ptycho

@@ -7,12 +7,6 @@
 #include "ptycho/solver/rounds/updates.h"
 
 namespace lockstep::ptycho {
-namespace {
-
-/// The frames' CPU time and the handoffs, which follow the errors in an ErrorSum.
-constexpr size_t kCounterCount = 2;
-
-}  // namespace
 
 Reconstruction::Reconstruction(Communicator& communicator, const NodeState& state, RoundViews views,
                                TeamJobs jobs)
@@ -23,7 +17,7 @@ Result<Reconstruction> Reconstruction::create(Communicator& communicator, const 
   LOCKSTEP_ASSIGN_OR_RETURN(TeamJobs jobs, TeamJobs::create(communicator, views.get_views()));
   Reconstruction reconstruction(communicator, state, std::move(views), std::move(jobs));
   NodeArrayAllocator allocator;
-  allocator.add_value(reconstruction.errors_);
+  allocator.add_value(reconstruction.outcome_);
   LOCKSTEP_ASSIGN_OR_RETURN(reconstruction.buffer_, allocator.allocate_arrays(communicator));
   // Its connections open during the rest of the set-up.
   if (communicator.local_rank() == 0) LOCKSTEP_RETURN_IF_ERROR(reconstruction.prepare_run());
@@ -74,8 +68,8 @@ Status Reconstruction::run_on_team(const std::function<Status()>& run_rounds) {
 Status Reconstruction::run_first_rank(const std::function<Status()>& run_rounds) {
   if (!run_) LOCKSTEP_RETURN_IF_ERROR(prepare_run());
   run_->pass.emplace(*communicator_, *state_, jobs_, run_->sums, pass_count_);
-  run_->first_round = run_->error_sum.end_round = round_;
-  run_->error_roles = run_->sums.get_roles();
+  run_->errors.emplace(*state_, run_->sums, jobs_, *run_->pass, statistics_, round_);
+  run_->first_round = round_;
   // The next wait returns any error again.
   jobs_.set_poll_function([this] { static_cast<void>(run_->sums.poll()); });
   views_.restart_at_round(round_);
@@ -92,17 +86,19 @@ Status Reconstruction::initialize_step_sizes() {
   const SumKey key{SumKind::kInitialWeights, round_};
   run_->pass->start_weight_sum(key, WeightVersion::kCurrent, 0);
   Duration wait_duration{};
-  LOCKSTEP_RETURN_IF_ERROR(wait_for_sum(key, wait_duration));
+  LOCKSTEP_RETURN_IF_ERROR(run_->pass->wait_for_sum(key, wait_duration));
   WeightScales& scales = scalars_.weight_scales;
-  if (round_ == 0) {
-    for (size_t index = 0; index < state_->region.patches.size(); ++index)
-      measure_patch_weight(*state_, index, scales.scale);
-    std::vector<int32_t> weights(communicator_->node_count());
-    weights[communicator_->node_index()] = std::bit_cast<int32_t>(state_->get_maximum_node_weight());
-    LOCKSTEP_RETURN_IF_ERROR(sum_values(SumKind::kMaximumWeight, weights));
-    // Floats that are not negative have the order of their bits.
-    scales.maximum_weight = scalars_.latest_maximum_weight = std::bit_cast<float>(std::ranges::max(weights));
-  }
+  for (size_t index = 0; index < state_->region.patches.size(); ++index)
+    measure_patch_weight(*state_, index, scales.scale);
+  // The greatest weight of each node, and the number of ranks that compute.
+  std::vector<int32_t> values(communicator_->node_count() + 1);
+  values[communicator_->node_index()] = std::bit_cast<int32_t>(state_->get_maximum_node_weight());
+  values.back() = static_cast<int32_t>(get_team().get_rank_count());
+  LOCKSTEP_RETURN_IF_ERROR(sum_values(SumKind::kSetup, values));
+  statistics_.computing_rank_count = std::exchange(values.back(), 0);
+  // Floats that are not negative have the order of their bits.
+  if (round_ == 0)
+    scales.maximum_weight = scalars_.latest_maximum_weight = std::bit_cast<float>(std::ranges::max(values));
   const ObjectUpdate update{.weight_scales = scales};
   jobs_.start_update(update);
   finish_update(update);
@@ -112,11 +108,7 @@ Status Reconstruction::initialize_step_sizes() {
 Status Reconstruction::sum_values(SumKind kind, std::span<int32_t> values) {
   run_->sums.start_dense_sum({kind, round_}, run_->sums.get_queue().get_roles(), values);
   Duration wait_duration{};
-  return wait_for_sum({kind, round_}, wait_duration);
-}
-
-Status Reconstruction::wait_for_sum(SumKey key, Duration& total_wait) {
-  return run_->pass->wait_until([&] { return run_->sums.is_complete(key); }, total_wait);
+  return run_->pass->wait_for_sum({kind, round_}, wait_duration);
 }
 
 void Reconstruction::start_gradients() {
@@ -141,7 +133,6 @@ void Reconstruction::start_gradients() {
                                                              state_->get_maximum_node_weight());
   }
   if (plan.pass.options.refines_positions) run_->correction_round = round_;
-  include_error_roles();
   statistics_.add_roles(run_->sums.get_queue().get_roles());
   views_.copy_state(round_);
   run_->pass->start_round(plan);
@@ -169,7 +160,7 @@ void Reconstruction::start_probe_sum(uint32_t round, const NodeRoles& roles) {
   const ProbeSums& sums = state_->get_probe_sums(round);
   sums.set_error(state_->node_errors[round]);
   sums.get_node_times()[communicator_->node_index()] = take_frame_microseconds();
-  if (state_->has_shared_groups) run_->sums.get_queue().write_reports(roles, sums.get_speed_reports());
+  run_->sums.write_reports(roles, sums.get_speed_reports());
   const bool has_weights = scalars_.probe_sum_headers[state_->rule.get_probe_slot(round)].has_weights;
   run_->sums.start_dense_sum({SumKind::kProbe, round}, roles, sums.get_values(has_weights));
 }
@@ -181,9 +172,9 @@ int32_t Reconstruction::take_frame_microseconds() {
 
 Status Reconstruction::wait_for_object_sums(uint32_t round) {
   if (scalars_.next_weight_round == round)
-    LOCKSTEP_RETURN_IF_ERROR(wait_for_sum({SumKind::kWeights, round}, statistics_.object_wait));
+    LOCKSTEP_RETURN_IF_ERROR(run_->pass->wait_for_sum({SumKind::kWeights, round}, statistics_.object_wait));
   if (round < run_->first_round) return {};
-  LOCKSTEP_RETURN_IF_ERROR(wait_for_sum({SumKind::kObject, round}, statistics_.object_wait));
+  LOCKSTEP_RETURN_IF_ERROR(run_->pass->wait_for_sum({SumKind::kObject, round}, statistics_.object_wait));
   if (run_->correction_round != round) return {};
   run_->correction_round.reset();
   WorkQueue& queue = run_->sums.get_queue();
@@ -199,8 +190,9 @@ Status Reconstruction::wait_for_object_sums(uint32_t round) {
 }
 
 Status Reconstruction::wait_for_probe_sums(uint32_t round) {
-  return round < run_->first_round ? Status()
-                                   : wait_for_sum({SumKind::kProbe, round}, statistics_.probe_wait);
+  return round < run_->first_round
+             ? Status()
+             : run_->pass->wait_for_sum({SumKind::kProbe, round}, statistics_.probe_wait);
 }
 
 Status Reconstruction::apply_gradients() {
@@ -211,12 +203,13 @@ Status Reconstruction::apply_gradients() {
     LOCKSTEP_RETURN_IF_ERROR(wait_for_object_sums(sum_round.emplace(round_ - rule.object_delay)));
   if (rule.is_probe_round(int64_t{round_} - rule.probe_delay))
     LOCKSTEP_RETURN_IF_ERROR(wait_for_probe_sums(round_ - rule.probe_delay));
+  NodeRoles old_roles = run_->sums.get_roles();
   const ObjectUpdate update = plan_update(sum_round, views_.get_view_index(round_ + 1));
   jobs_.start_update(update);
   update_replicated_state();
   finish_update(update);
   ++round_;
-  if (std::isnormal(scalars_.peak_intensity)) return {};
+  if (std::isnormal(scalars_.peak_intensity)) return handle_role_changes(std::move(old_roles));
   return make_error(ErrorCode::kInvalidArgument,
                     "the solver diverged: the probe's peak intensity is {} in round {}",
                     scalars_.peak_intensity, round_);
@@ -267,52 +260,46 @@ void Reconstruction::apply_probe_sums(uint32_t round) {
   analyze_probe(*state_, round_ + 1);
 }
 
-void Reconstruction::include_error_roles() {
-  const std::span<const NodeRole> roles = run_->sums.get_queue().get_roles();
+Status Reconstruction::handle_role_changes(NodeRoles old_roles) {
+  const std::span<const NodeRole> roles = get_roles();
+  bool has_new_follower = false;
+  bool has_new_detached_node = false;
   for (size_t node = 0; node < roles.size(); ++node) {
-    NodeRole& role = run_->error_roles[node];
-    role = roles[node] == NodeRole::kRelay ? NodeRole::kRelay
-                                           : std::max(std::min(role, roles[node]), NodeRole::kLeaf);
+    if (roles[node] == NodeRole::kDetached && old_roles[node] != NodeRole::kDetached) {
+      // As a follower, it has had a round to copy its part of a checkpoint.
+      LOCKSTEP_CHECK(node != 0 && old_roles[node] == NodeRole::kFollower);
+      has_new_detached_node = true;
+    }
+    if (adds_terms(old_roles[node]) && !adds_terms(roles[node])) {
+      old_roles[node] = NodeRole::kLeaf;
+      has_new_follower = true;
+    }
   }
+  if (has_new_follower) run_->errors->end_range(round_, std::move(old_roles));
+  run_->errors->start_sums(round_ - std::min(round_, state_->rule.object_delay));
+  // A node's errors are the last that the others need from it.
+  return has_new_detached_node ? wait_for_error_sums(round_) : Status();
 }
 
-void Reconstruction::start_error_sum() {
-  ErrorSum& sum = run_->error_sum;
-  sum = {sum.end_round, round_};
-  const NodeRoles roles = std::exchange(run_->error_roles, run_->sums.get_roles());
-  // A node may be handed frames of a round until that round's sum is complete.
-  for (uint32_t round = round_ - std::min(round_ - sum.first_round, state_->rule.object_delay);
-       round < round_; ++round)
-    run_->sums.call_after_sum({SumKind::kObject, round}, [] {});
-  run_->sums.call_after_sum({SumKind::kObject, round_ - 1}, [this, roles] { send_errors(roles); });
+Status Reconstruction::wait_for_error_sums(uint32_t end_round) {
+  for (uint32_t round = round_ - std::min(round_, state_->rule.object_delay); round < end_round; ++round)
+    LOCKSTEP_RETURN_IF_ERROR(wait_for_object_sums(round));
+  return run_->errors->wait_for_sums(end_round);
 }
 
-void Reconstruction::send_errors(const NodeRoles& roles) {
-  ErrorSum& sum = run_->error_sum;
-  std::vector<int64_t> values(&state_->node_errors[sum.first_round],
-                              state_->node_errors.data() + sum.end_round);
-  // A follower's values are ignored, so it keeps them.
-  const bool is_contributor = roles[communicator_->node_index()] <= NodeRole::kLeaf;
-  values.push_back(is_contributor ? jobs_.take_frame_cpu_time() / std::chrono::microseconds(1) : 0);
-  values.push_back(is_contributor ? static_cast<int64_t>(run_->pass->take_handoff_count()) : 0);
-  sum.digits.resize(values.size() * kDigitCount);
-  for (size_t index = 0; index < values.size(); ++index)
-    write_digits(values[index], std::span(sum.digits).subspan(index * kDigitCount));
-  run_->sums.start_dense_sum({SumKind::kErrors, sum.end_round}, roles, sum.digits);
+void Reconstruction::start_preview_sum(std::span<int32_t> values) {
+  run_->sums.start_dense_sum({SumKind::kPreview, round_}, get_roles(), values);
 }
 
-Status Reconstruction::wait_for_error_sum() {
-  ErrorSum& sum = run_->error_sum;
-  LOCKSTEP_RETURN_IF_ERROR(wait_for_sum({SumKind::kErrors, sum.end_round}, statistics_.probe_wait));
-  const auto read_value = [&](size_t index) {
-    return read_digits(std::span(sum.digits).subspan(index * kDigitCount));
-  };
-  const size_t round_count = sum.digits.size() / kDigitCount - kCounterCount;
-  for (size_t index = 0; index < round_count; ++index)
-    state_->error_sums[sum.first_round + index] = read_value(index);
-  statistics_.frame_cpu += std::chrono::microseconds(read_value(round_count));
-  statistics_.handed_off_frame_count += read_value(round_count + 1);
-  return {};
+Status Reconstruction::wait_for_preview_sum(uint32_t round) {
+  return run_->pass->wait_for_sum({SumKind::kPreview, round}, statistics_.probe_wait);
+}
+
+Status Reconstruction::leave_rounds() {
+  outcome_->has_detached_nodes = true;
+  result_patches_.clear();
+  result_frames_.clear();
+  return run_->sums.finish();
 }
 
 Result<int64_t> Reconstruction::compute_error(bool measures_fitted_frames) {
@@ -333,19 +320,22 @@ Status Reconstruction::finish_rounds() {
     views_.restart_at_round(round_);
   }
   LOCKSTEP_ASSIGN_OR_RETURN(state_->node_errors[round_], compute_error(/*measures_fitted_frames=*/false));
-  include_error_roles();
-  run_->error_sum = {run_->error_sum.end_round, round_ + 1};
-  send_errors(run_->error_roles);
+  run_->errors->end_range(round_ + 1, run_->sums.get_roles());
+  run_->errors->start_sums(round_ + 1);
   std::vector<int32_t> node_times(communicator_->node_count());
   node_times[communicator_->node_index()] = take_frame_microseconds();
   LOCKSTEP_RETURN_IF_ERROR(sum_values(SumKind::kFinalTimes, node_times));
   statistics_.add_frame_times(*communicator_, node_times);
-  LOCKSTEP_RETURN_IF_ERROR(wait_for_error_sum());
+  LOCKSTEP_RETURN_IF_ERROR(run_->errors->wait_for_sums(round_ + 1));
   const auto convert_error = [&](int64_t sum) {
     return compute_mean_error(sum, state_->frames.scan.frame_count);
   };
   std::ranges::transform(state_->error_sums.first(round_), state_->error_history.begin(), convert_error);
-  errors_->final_error = convert_error(state_->error_sums[round_]);
+  outcome_->final_error = convert_error(state_->error_sums[round_]);
+  outcome_->has_detached_nodes = std::ranges::count(get_roles(), NodeRole::kDetached) > 0;
+  result_patches_ = list_stored_patches();
+  const std::span<const uint32_t> frame_indices = run_->sums.get_queue().get_assigned_items();
+  result_frames_.assign(frame_indices.begin(), frame_indices.end());
   return {};
 }
 
@@ -354,7 +344,7 @@ Status Reconstruction::compute_fitted_error() {
   std::array<int32_t, kDigitCount> digits{};
   write_digits(error, digits);
   LOCKSTEP_RETURN_IF_ERROR(sum_values(SumKind::kFittedError, digits));
-  errors_->fitted_error = compute_mean_error(read_digits(digits), state_->frames.scan.frame_count);
+  outcome_->fitted_error = compute_mean_error(read_digits(digits), state_->frames.scan.frame_count);
   return {};
 }
 

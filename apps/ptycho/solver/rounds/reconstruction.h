@@ -1,7 +1,7 @@
 // The rounds of the preconditioned gradient method (docs/solver.md).
 #pragma once
 
-#include "ptycho/solver/rounds/gradient_pass.h"
+#include "ptycho/solver/rounds/error_sums.h"
 #include "ptycho/solver/rounds/round_views.h"
 
 namespace lockstep::ptycho {
@@ -42,11 +42,21 @@ class Reconstruction {
   /// `next_corrections`.
   Status wait_for_object_sums(uint32_t round);
   Status wait_for_probe_sums(uint32_t round);
-  /// Completes `error_sums` for the rounds before that of the latest start_error_sum.
-  Status wait_for_error_sum();
+  /// Completes `error_sums` before `end_round`, which is a round of start_error_sum.
+  Status wait_for_error_sums(uint32_t end_round);
+  Status wait_for_preview_sum(uint32_t round);
 
-  /// Follows start_gradients, and the wait for the previous error sum.
-  void start_error_sum();
+  /// Sums the errors before the current round in the background.
+  void start_error_sum() { run_->errors->end_range(round_, run_->sums.get_roles()); }
+  /// Sums `values` for node 0 in the background.
+  void start_preview_sum(std::span<int32_t> values);
+  /// Whether the other nodes continue without this one, which makes the methods above fail. It then calls
+  /// leave_rounds instead of finish_rounds.
+  bool is_detached() const { return run_->sums.is_detached(); }
+  Status leave_rounds();
+  /// This node's part of the current round's object in a checkpoint.
+  std::vector<Rectangle> list_stored_patches() const { return run_->sums.list_stored_patches(); }
+  std::span<const NodeRole> get_roles() const { return run_->sums.get_queue().get_roles(); }
   /// The object with which the current round started. It is the state's own only outside run_on_team.
   std::span<float> get_object() const { return views_.get_views()[views_.get_view_index(round_)].object; }
   /// The number of completed rounds.
@@ -56,20 +66,20 @@ class Reconstruction {
 
   // These are valid on all ranks after run_on_team.
 
-  double get_final_error() const { return errors_->final_error; }
-  double get_fitted_error() const { return errors_->fitted_error; }
+  /// If it is true, the state and the errors are unspecified on some nodes, but not on node 0.
+  bool has_detached_nodes() const { return outcome_->has_detached_nodes; }
+  double get_final_error() const { return outcome_->final_error; }
+  double get_fitted_error() const { return outcome_->fitted_error; }
+  /// The parts of the final object and the held frames for which this rank writes the result.
+  std::span<const Rectangle> get_result_patches() const { return result_patches_; }
+  std::span<const uint32_t> get_result_frames() const { return result_frames_; }
   const NodeTeam& get_team() const { return jobs_.get_team(); }
 
  private:
-  struct Errors {
+  struct Outcome {
     double final_error;
     double fitted_error;
-  };
-  /// A sum of the `node_errors` of some rounds, and of the counters in `statistics_`.
-  struct ErrorSum {
-    uint32_t first_round = 0;
-    uint32_t end_round = 0;
-    std::vector<int32_t> digits;
+    bool has_detached_nodes;
   };
   /// The first rank's state in run_on_team.
   struct Run {
@@ -79,9 +89,7 @@ class Reconstruction {
     std::optional<RoundPlan> plan;  ///< From start_gradients until compute_gradients.
     /// The round whose `next_corrections` are awaited from the other holders.
     std::optional<uint32_t> correction_round;
-    ErrorSum error_sum;
-    /// Every node that has computed a frame since the latest error sum takes part in the next.
-    NodeRoles error_roles;
+    std::optional<ErrorSums> errors;
   };
 
   Reconstruction(Communicator& communicator, const NodeState& state, RoundViews views, TeamJobs jobs);
@@ -92,10 +100,9 @@ class Reconstruction {
   Status initialize_step_sizes();
   /// Sums `values` with the current roles.
   Status sum_values(SumKind kind, std::span<int32_t> values);
-  Status wait_for_sum(SumKey key, Duration& total_wait);
   void start_probe_sum(uint32_t round, const NodeRoles& roles);
-  void include_error_roles();
-  void send_errors(const NodeRoles& roles);
+  /// Follows a round after which the roles may differ from `old_roles`.
+  Status handle_role_changes(NodeRoles old_roles);
   /// Applies the sums of `round`, if any, to the object of the current round.
   ObjectUpdate plan_update(std::optional<uint32_t> round, uint32_t view_index) const;
   void finish_update(const ObjectUpdate& update);
@@ -109,7 +116,7 @@ class Reconstruction {
   RoundViews views_;
   TeamJobs jobs_;
   SharedBuffer buffer_;
-  Errors* errors_ = nullptr;
+  Outcome* outcome_ = nullptr;
   uint32_t round_ = 0;
   Request initial_probe_request_;
 
@@ -117,6 +124,8 @@ class Reconstruction {
   std::unique_ptr<Run> run_;
   uint64_t pass_count_ = 0;
   RoundStatistics statistics_;
+  std::vector<Rectangle> result_patches_;
+  std::vector<uint32_t> result_frames_;
   /// The state's scalars with the changes of the current round, which a checkpoint of that round lacks.
   ReplicatedScalars scalars_;
 };

@@ -23,6 +23,7 @@ struct RoundStatistics {
   Duration slowest_node_frames{};   ///< Of the node with the greatest total.
   Duration round_maximum_frames{};  ///< Of each probe interval's slowest node.
   uint32_t slowest_rank = 0;        ///< The first rank of the latest interval's slowest node.
+  int32_t computing_rank_count = 0;
   int64_t handed_off_frame_count = 0;
   int64_t follower_round_count = 0;  ///< Summed over the nodes.
   std::vector<Duration> node_frame_times;

@@ -5,9 +5,19 @@
 namespace lockstep::ptycho {
 namespace {
 
-WorkQueue make_work_queue(const Communicator& communicator, const NodeFrames& frames) {
-  if (!frames.groups.empty())
-    return {frames.groups, communicator.node_count(), communicator.node_index(), frames.item_ids};
+/// A follower that lags for this long is detached, before its late votes fill the pending checkpoints.
+constexpr uint32_t kMaximumLaggingRoundCount = 20;
+constexpr uint32_t kMinimumLaggingReportCount = 5;
+
+WorkQueue make_work_queue(const Communicator& communicator, const NodeState& state) {
+  const NodeFrames& frames = state.frames;
+  if (!frames.groups.empty()) {
+    const WorkOptions options{
+        .has_delayed_sums = state.rule.object_delay > 0,
+        .maximum_missed_report_count =
+            std::max(kMinimumLaggingReportCount, kMaximumLaggingRoundCount / state.rule.probe_interval)};
+    return {frames.groups, communicator.node_count(), communicator.node_index(), frames.item_ids, options};
+  }
   std::vector<uint32_t> item_ids(frames.positions.size());
   std::iota(item_ids.begin(), item_ids.end(), 0);
   const WorkGroup group{.item_count = static_cast<uint32_t>(item_ids.size()),
@@ -18,10 +28,23 @@ WorkQueue make_work_queue(const Communicator& communicator, const NodeFrames& fr
 }  // namespace
 
 Result<RoundSums> RoundSums::create(Communicator& communicator, const NodeState& state) {
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      SumExchange exchange,
-      SumExchange::create(communicator, state.sums_in_place ? SharedRegion() : *state.region.gang_region));
-  return RoundSums(state, std::move(exchange), make_work_queue(communicator, state.frames));
+  LOCKSTEP_ASSIGN_OR_RETURN(SumExchange exchange,
+                            SumExchange::create(communicator, *state.region.gang_region));
+  return RoundSums(state, communicator.node_index(), std::move(exchange),
+                   make_work_queue(communicator, state));
+}
+
+std::vector<Rectangle> RoundSums::list_stored_patches() const {
+  std::vector<Rectangle> patches = exchange_.list_stored_areas(queue_.get_roles());
+  for (Rectangle& patch : patches)
+    patch = {patch.row / 2, patch.column, patch.row_count / 2, patch.column_count};
+  return patches;
+}
+
+void RoundSums::write_reports(const NodeRoles& roles, std::span<SpeedReport> reports) {
+  if (!queue_.has_shared_groups()) return;
+  queue_.record_link_delay(exchange_.take_link_delay());
+  queue_.write_reports(roles, reports);
 }
 
 void RoundSums::start_array_sum(SumKey key, std::span<int32_t> sums) {
@@ -56,7 +79,7 @@ void RoundSums::start_dense_sum(SumKey key, std::span<const NodeRole> roles, std
 }
 
 bool RoundSums::is_complete(SumKey key) const {
-  return started_ids_.contains(key.get_id()) && exchange_.is_complete(key.get_id());
+  return !is_detached() && started_ids_.contains(key.get_id()) && exchange_.is_complete(key.get_id());
 }
 
 void RoundSums::call_after_sum(SumKey key, std::function<void()> function) {
@@ -84,6 +107,7 @@ Status RoundSums::wait_for_event() {
 
 Status RoundSums::handle_events() {
   for (;;) {
+    if (is_detached()) return make_error(ErrorCode::kCancelled, "node {} is detached", node_index_);
     while (const std::optional<NodeMessage> message = exchange_.take_message())
       LOCKSTEP_RETURN_IF_ERROR(queue_.handle_message(*message, Clock::now()));
     if (deferred_calls_.empty() || !is_complete(deferred_calls_.front().first)) return {};

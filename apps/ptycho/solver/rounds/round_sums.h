@@ -14,8 +14,9 @@ enum class SumKind : uint8_t {
   kWeights,
   kProbe,
   kInitialWeights,
-  kMaximumWeight,
+  kSetup,
   kErrors,
+  kPreview,
   kFinalTimes,
   kFittedError,
 };
@@ -38,13 +39,21 @@ class RoundSums {
   WorkQueue& get_queue() { return queue_; }
   NodeRoles get_roles() const { return {queue_.get_roles().begin(), queue_.get_roles().end()}; }
 
+  uint32_t get_node_index() const { return node_index_; }
+  /// Whether the other nodes continue without this one. poll and wait_for_event then return kCancelled.
+  bool is_detached() const { return exchange_.is_detached(); }
+  /// Returns this node's part of the object in a checkpoint or a result. Only relays and leaves have one.
+  std::vector<Rectangle> list_stored_patches() const;
+  /// Writes this node's part of the `reports` of a probe sum with `roles`.
+  void write_reports(const NodeRoles& roles, std::span<SpeedReport> reports);
+
   /// Starts a sum over the object with the current roles. Its result replaces `sums`.
   void start_array_sum(SumKey key, std::span<int32_t> sums);
   /// Sends and clears the `terms` of these frames. With NodeState::sums_in_place a sum needs exactly one
   /// call, whose `terms` are its `sums`. Otherwise it takes any number.
   void add_array_terms(SumKey key, std::span<int32_t> terms, std::span<const uint32_t> frame_indices);
   void start_dense_sum(SumKey key, std::span<const NodeRole> roles, std::span<int32_t> values);
-  /// False before the sum is started.
+  /// False before the sum is started, and once this node is detached.
   bool is_complete(SumKey key) const;
   /// Calls `function` in a later poll or wait, once that sum is complete and the earlier functions have run.
   void call_after_sum(SumKey key, std::function<void()> function);
@@ -59,12 +68,13 @@ class RoundSums {
   Status finish() { return exchange_.finish(); }
 
  private:
-  RoundSums(const NodeState& state, SumExchange exchange, WorkQueue queue)
-      : state_(&state), exchange_(std::move(exchange)), queue_(std::move(queue)) {}
+  RoundSums(const NodeState& state, uint32_t node_index, SumExchange exchange, WorkQueue queue)
+      : state_(&state), node_index_(node_index), exchange_(std::move(exchange)), queue_(std::move(queue)) {}
 
   Status handle_events();
 
   const NodeState* state_;
+  uint32_t node_index_;
   SumExchange exchange_;
   WorkQueue queue_;
   Status status_;
