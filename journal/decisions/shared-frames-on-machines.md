@@ -7,3 +7,30 @@ notes to its peers. Loopback hides both the latency and the CPU time of a real n
 with a round trip of 2 ms, and what do the holders cost when no machine is slow?**
 
 The cost per node does not depend on the gang's size, so 25 gang machines answer it: `facility --scale 0.0625`, alternating with 9bbc7da on the same machines.
+
+## Result at e10fdf4
+
+Five pairs on 25 virtual machines without AVX-512, with a round trip of at least 3 ms and no background load. Each pair gave the same bits. The limit was 9.6 to 10.9 s.
+The shares are those of all cores during the rounds, from the machines' counters. The last column has the CPU time that the three slowest machines were granted, as a mean over the rounds.
+
+| Seed | Version | Scan to image | Rounds | Ranks | Kernel and other programs | Withheld | Idle | MB/s sent | Slowest machines |
+|---|---|---|---|---|---|---|---|---|---|
+| 1001 | 9bbc7da | 24.2 | 22.5 | 38% | 9% | 12% | 40% | 9 | 0.32, 0.35, 0.46 |
+| 1001 | e10fdf4 | 24.3 | 22.4 | 40% | 12% | 11% | 38% | 13 | 0.32, 0.33, 0.37 |
+| 1002 | 9bbc7da | 18.4 | 16.9 | 50% | 8% | 8% | 34% | 9 | 0.39, 0.59, 0.59 |
+| 1002 | e10fdf4 | 15.6 | 13.7 | 63% | 12% | 8% | 17% | 18 | 0.22, 0.32, 0.70 |
+| 1003 | 9bbc7da | 19.1 | 17.7 | 49% | 9% | 7% | 35% | 10 | 0.40, 0.45, 0.70 |
+| 1003 | e10fdf4 | 14.7 | 13.2 | 65% | 12% | 5% | 18% | 19 | 0.69, 0.78, 0.81 |
+| 1004 | 9bbc7da | 23.0 | 21.7 | 40% | 8% | 9% | 43% | 8 | 0.35, 0.45, 0.49 |
+| 1004 | e10fdf4 | 12.6 | 11.2 | 77% | 12% | 4% | 8% | 20 | 0.87, 0.89, 0.91 |
+| 1005 | 9bbc7da | 11.5 | 10.7 | 77% | 11% | 3% | 9% | 15 | 0.86, 0.94, 0.94 |
+| 1005 | e10fdf4 | 13.0 | 11.7 | 73% | 12% | 4% | 11% | 20 | 0.84, 0.84, 0.85 |
+
+The machines' speeds changed between the runs of a pair, so only runs with similar last columns compare.
+
+- **Without a slow machine, holders cost about 1 s** of the rounds (seed 1005, one pair), and 0.4 s before them.
+- With two starved machines (seed 1002), the rounds took 13.7 s, where 9bbc7da took 17 to 22 s with milder ones.
+- **With three (seed 1001), they gained nothing**: the nodes waited 11 s for object sums. `pinned` had not shown that, so it is no substitute for these machines.
+- Three modes with refined positions took 39.9 s in one run, 3.1 times the single-mode scan before it.
+
+I lost four minutes of the cluster by giving `facility init` a coordinator with a port, which `facility start` did not recognize as its host.
