@@ -12,6 +12,7 @@ set_target_properties(lockstep_python PROPERTIES OUTPUT_NAME _native
                                                  LIBRARY_OUTPUT_DIRECTORY ${package_directory})
 
 pybind11_add_module(lockstep_python_ptycho NO_EXTRAS native_ptycho/module.cpp native_ptycho/stored_scans.cpp
+                    native_ptycho/frame_holders.cpp
                     native/errors.cpp)
 target_compile_options(lockstep_python_ptycho PRIVATE -O1)
 target_link_libraries(lockstep_python_ptycho PRIVATE lockstep_ptycho_user_solver lockstep_ptycho_job)

@@ -57,7 +57,7 @@ class MpiCommunicator final : public Communicator {
                             const std::function<void()>&) override {
     return body();
   }
-  Result<std::unique_ptr<NodeTransport>> open_node_transport() override {
+  Result<std::unique_ptr<NodeTransport>> open_node_transport(Granularity) override {
     return std::unique_ptr<NodeTransport>(
         new MpiNodeTransport(transport_count_++, host_rank_count() == rank_count()));
   }

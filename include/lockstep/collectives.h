@@ -13,6 +13,12 @@ namespace lockstep {
 
 class NodeTransport;
 
+/// Who counts as a node in lockstep/node_transport.h and in shared work.
+enum class Granularity : uint8_t {
+  kNode,  ///< The first rank of each node, for which the other ranks may compute.
+  kRank,  ///< Every rank, with its rank as its node index.
+};
+
 /// Page-aligned memory that the ranks of a node can access without a copy. It starts as zeros, and a page is
 /// committed when it is first touched. Copies share the memory, and the last one releases it.
 class SharedBuffer {
@@ -125,6 +131,12 @@ class Communicator {
   virtual std::span<const uint32_t> node_rank_counts() const = 0;
   uint32_t node_count() const { return static_cast<uint32_t>(node_rank_counts().size()); }
   uint32_t local_rank_count() const { return node_rank_counts()[node_index()]; }
+  uint32_t get_node_index(Granularity granularity) const {
+    return granularity == Granularity::kRank ? rank() : node_index();
+  }
+  uint32_t get_node_count(Granularity granularity) const {
+    return granularity == Granularity::kRank ? rank_count() : node_count();
+  }
   /// The gang's ranks that share this machine's cores. It exceeds local_rank_count if several nodes do.
   virtual uint32_t host_rank_count() const = 0;
 
@@ -162,8 +174,8 @@ class Communicator {
   Status run_on_first_ranks(uint32_t active_rank_count, const std::function<Status()>& body) {
     return run_on_first_ranks(active_rank_count, body, nullptr);
   }
-  /// Not collective. Only a node's first rank may call it. See lockstep/node_transport.h.
-  virtual Result<std::unique_ptr<NodeTransport>> open_node_transport() = 0;
+  /// Not collective. With kNode, only a node's first rank may call it. See lockstep/node_transport.h.
+  virtual Result<std::unique_ptr<NodeTransport>> open_node_transport(Granularity granularity) = 0;
 
   /// Collective. Applies to the operations that are called after it.
   virtual Status set_tuning(const CollectiveTuning& tuning) = 0;

@@ -15,9 +15,9 @@ struct NodeMessage {
   std::vector<std::byte> bytes;
 };
 
-/// The nth transport that a node opens exchanges messages with the nth transport of every other node.
-/// Messages between two nodes keep their order. Those for a later transport are kept for it, and those for a
-/// destroyed one are dropped. Not thread-safe. It must not outlive its Communicator.
+/// The nth transport of one Granularity that a node opens exchanges messages with the nth transport of every
+/// other node. Messages between two nodes keep their order. Those for a later transport are kept for it, and
+/// those for a destroyed one are dropped. Not thread-safe. It must not outlive its Communicator.
 class NodeTransport {
  public:
   /// What an incomplete operation waits for.

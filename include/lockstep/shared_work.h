@@ -37,7 +37,7 @@ struct SharedRegion {
 /// Sums integers over the nodes of a gang. Any node may add the terms of any work item in its area, so the
 /// exchange needs no assignment of items: a tile is complete when the terms of all its items have arrived.
 ///
-/// Only a node's first rank uses it, on any memory. All nodes create their exchanges in the same order, and
+/// One rank of each node uses it, on any memory. All nodes create their exchanges in the same order, and
 /// start the same sums with the same roles, in any order. Sums advance only in poll, wait_for_event and
 /// finish. Not thread-safe. It must not outlive its Communicator.
 ///
@@ -50,7 +50,8 @@ class SumExchange {
   using SumId = uint64_t;
 
   /// Waits for no other node.
-  static Result<SumExchange> create(Communicator& communicator, const SharedRegion& region);
+  static Result<SumExchange> create(Communicator& communicator, const SharedRegion& region,
+                                    Granularity granularity = Granularity::kNode);
 
   SumExchange(SumExchange&&) noexcept;
   SumExchange& operator=(SumExchange&&) noexcept;

@@ -23,6 +23,7 @@ from .errors import (
 )
 from .gang import Checkpoint, Gang
 from .job import Job, JobOptions, Output
+from .shared_work import SharedWork
 from .stream import Stream, StreamWriter
 
 install_representations()
@@ -55,6 +56,7 @@ __all__ = [
     "RegionPlan",
     "Request",
     "ResourceExhaustedError",
+    "SharedWork",
     "Stream",
     "StreamWriter",
     "UnavailableError",

@@ -18,6 +18,7 @@ from ._tensors import view_array
 from .collectives import Array, RegionPlan
 from .errors import FailedPreconditionError
 from .gang import Gang
+from .shared_work import SharedWork
 
 PREVIEW_INTERVAL = 25
 
@@ -98,10 +99,8 @@ class Scan:
         self._frames_shape = self.frames.shape  # The solver may replace the public attributes.
         self._held_frames = (self.frames, self.mask)
         self._initial_list = FrameList(self.frame_indices.astype(np.int64), self.positions.copy())
-        self._region = Region(gang, self.positions, self._frames_shape[1:], self.object_shape)
-        self.region = self._region.slices
-        self.region_origin = self._region.origin
-        self.region_shape = self._region.shape
+        self._shared_indices: Array | None = None
+        self._set_region()
         self._has_solution = False
 
     def list_frames(self) -> FrameList:
@@ -111,6 +110,26 @@ class Scan:
     def read_frames(self, frame_indices: ArrayLike) -> tuple[Array, Array]:
         """Return the pixels and the mask of any frames of list_frames, in the given order. Collective."""
         return self._directory.exchange_frames(frame_indices, *self._held_frames)
+
+    def share_frames(self, channel_count: int, dense_count: int = 0, holder_count: int = 4) -> SharedWork:
+        """Give each frame up to `holder_count` ranks, of which one computes it in each round. Collective.
+
+        Replaces the frames, their attributes and the region by those that this rank holds. Call it before
+        anything that uses the region. The result's items are the rows of `frames`.
+        """
+        frame_indices, positions = self._directory.frame_list
+        frame_shape = self._frames_shape[1:]
+        if len(positions) < self.gang.rank_count:
+            raise ValueError(f"the scan has {len(positions)} frames, fewer than {self.gang.rank_count} ranks")
+        holders = _ptycho.plan_holders(positions, self.gang.rank_count, holder_count, frame_shape)
+        corners = np.floor(positions)
+        areas = np.hstack([corners, np.ceil(positions) - corners + frame_shape]).astype(np.int64)
+        work = SharedWork(self.gang, self.object_shape, areas, holders, channel_count, dense_count)
+        self.frame_indices, self.positions = frame_indices[work.held_items], positions[work.held_items]
+        self.frames, self.mask = self.read_frames(self.frame_indices)
+        self._shared_indices = self.frame_indices.copy()
+        self._set_region()
+        return work
 
     def plan_region_allreduce(self, *arrays: Array) -> RegionPlan:
         """Plan the in-place sum of `arrays`, each from gang.allocate_array(region_shape, ...). Collective."""
@@ -179,6 +198,12 @@ class Scan:
         self._session.write_output(positions, probe, error, list(map(float, solution.error_history)))
         self._has_solution = True
 
+    def _set_region(self) -> None:
+        self._region = Region(self.gang, self.positions, self._frames_shape[1:], self.object_shape)
+        self.region = self._region.slices
+        self.region_origin = self._region.origin
+        self.region_shape = self._region.shape
+
     @cached_property
     def _directory(self) -> FrameDirectory:
         return FrameDirectory(self.gang, *self._initial_list)
@@ -237,10 +262,11 @@ class Scan:
         if solution.positions is None:
             return self._initial_list.positions
         positions = np.asarray(view_array(solution.positions), float)
-        if solution.frame_indices is None:
+        frame_indices = self._shared_indices if solution.frame_indices is None else solution.frame_indices
+        if frame_indices is None:
             check_shape("positions", positions, (self._frames_shape[0], 2))
             return positions
-        indices = convert_frame_indices(solution.frame_indices)
+        indices = convert_frame_indices(frame_indices)
         check_shape("positions", positions, (len(indices), 2))
         all_indices, row_counts = gather_rows(self.gang, indices)
         order = np.argsort(all_indices, kind="stable")

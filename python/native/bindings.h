@@ -20,6 +20,7 @@ void bind_runtime(py::module_& module);
 void bind_gang_data(py::module_& module);
 void bind_warm_template(py::module_& module);
 void bind_collectives(py::module_& module);
+void bind_shared_work(py::module_& module);
 void bind_dlpack(py::module_& module);
 
 /// pybind11 before 2.12 reads `itemsize` and `nbytes` at the offsets of NumPy 1, so these ask Python instead.

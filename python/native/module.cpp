@@ -13,6 +13,7 @@ PYBIND11_MODULE(_native, module) {
   bind_jobs(module);
   bind_client(module);
   bind_collectives(module);
+  bind_shared_work(module);
   bind_dlpack(module);
   bind_records(module);
   bind_runtime(module);

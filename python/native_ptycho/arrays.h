@@ -15,6 +15,7 @@ template <typename Value>
 using Array = py::array_t<Value, py::array::c_style | py::array::forcecast>;
 using Shape = std::vector<size_t>;
 
+void bind_frame_holders(py::module_& module);
 void bind_stored_scans(py::module_& module);
 
 }  // namespace lockstep::ptycho

@@ -127,6 +127,7 @@ PYBIND11_MODULE(_ptycho, module) {
   module.def("save_checkpoint", save_checkpoint);
   module.def("restore_array", restore_array);
   module.def("run_filter", run_filter);
+  bind_frame_holders(module);
   bind_stored_scans(module);
 }
 

@@ -148,15 +148,15 @@ class GangCommunicator final : public RuntimeCommunicator {
     return result.ok() ? node_barrier() : result;
   }
 
-  Result<std::unique_ptr<NodeTransport>> open_node_transport() override {
+  Result<std::unique_ptr<NodeTransport>> open_node_transport(Granularity granularity) override {
     LOCKSTEP_RETURN_IF_ERROR(check_gang("open_node_transport"));
-    if (local_rank() != 0) {
+    if (granularity == Granularity::kNode && local_rank() != 0) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "local_rank is {}, but only a node's first rank can exchange messages with nodes",
                         local_rank());
     }
     endpoint_->count_communication();
-    return create_link_transport(*endpoint_, log_);
+    return create_link_transport(endpoint_, log_, granularity);
   }
 
   Status set_tuning(const CollectiveTuning& tuning) override {

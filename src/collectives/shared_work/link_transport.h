@@ -4,7 +4,9 @@
 
 namespace lockstep::collectives {
 
-/// Opens the next transport of `endpoint.node_links`. The arguments outlive it, and `log` is the gang's.
-std::unique_ptr<NodeTransport> create_link_transport(Endpoint& endpoint, OperationLog& log);
+/// Opens the next transport of `endpoint.node_links`. Only its destructor may run after `log`, the gang's, is
+/// destroyed.
+std::unique_ptr<NodeTransport> create_link_transport(std::shared_ptr<Endpoint> endpoint, OperationLog& log,
+                                                     Granularity granularity);
 
 }  // namespace lockstep::collectives

@@ -124,20 +124,6 @@ void RegionLayout::index_area_tiles(const SharedRegion& region, int64_t tile_col
   }
 }
 
-Rectangle RegionLayout::get_touched_tiles(const Rectangle& area) const {
-  const Rectangle clipped = area.intersect(bounds_);
-  if (clipped.is_empty()) return {};
-  const int64_t row = clipped.row / tile_size_;
-  const int64_t column = clipped.column / tile_size_;
-  return {row, column, (clipped.end_row() - 1) / tile_size_ + 1 - row,
-          (clipped.end_column() - 1) / tile_size_ + 1 - column};
-}
-
-Rectangle RegionLayout::get_elements(const Rectangle& tiles) const {
-  return bounds_.intersect({tiles.row * tile_size_, tiles.column * tile_size_, tiles.row_count * tile_size_,
-                            tiles.column_count * tile_size_});
-}
-
 std::vector<uint32_t> RegionLayout::list_peers() const {
   std::set<uint32_t> peers;
   for (uint32_t node_index = 0; node_index < node_tiles_.size(); ++node_index) {

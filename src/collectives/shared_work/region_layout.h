@@ -1,6 +1,7 @@
 // The division of a SharedRegion into cells, each of which one node sums.
 #pragma once
 
+#include "collectives/shared_work/tile_rectangles.h"
 #include "lockstep/shared_work.h"
 
 namespace lockstep::collectives {
@@ -57,9 +58,13 @@ class RegionLayout {
   }
 
   /// Returns the tiles that `area` touches inside the array.
-  Rectangle get_touched_tiles(const Rectangle& area) const;
+  Rectangle get_touched_tiles(const Rectangle& area) const {
+    return collectives::get_touched_tiles(area.intersect(bounds_), tile_size_);
+  }
   /// Returns the elements of `tiles` that are inside the array.
-  Rectangle get_elements(const Rectangle& tiles) const;
+  Rectangle get_elements(const Rectangle& tiles) const {
+    return bounds_.intersect(get_tile_elements(tiles, tile_size_));
+  }
   Rectangle get_elements(TilePosition position) const {
     return get_elements({position.row, position.column, 1, 1});
   }

@@ -79,11 +79,7 @@ Result<Rectangle> RegionSum::count_items(std::span<const Rectangle> item_areas) 
                         "the item of {} x {} elements at ({}, {}) is not inside the area of node {}",
                         area.row_count, area.column_count, area.row, area.column, description().node_index);
     }
-    if (item_tiles.empty()) bounds = tiles;
-    const int64_t row = std::min(bounds.row, tiles.row);
-    const int64_t column = std::min(bounds.column, tiles.column);
-    bounds = {row, column, std::max(bounds.end_row(), tiles.end_row()) - row,
-              std::max(bounds.end_column(), tiles.end_column()) - column};
+    bounds = enclose_rectangles(bounds, tiles);
     item_tiles.push_back(tiles);
   }
   workspace_.item_counts.reset(bounds);

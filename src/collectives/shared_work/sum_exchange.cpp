@@ -27,10 +27,10 @@ struct EarlyRecord {
 
 class SumExchange::Implementation {
  public:
-  Implementation(const Communicator& communicator, std::unique_ptr<NodeTransport> transport,
+  Implementation(uint32_t node_index, uint32_t node_count, std::unique_ptr<NodeTransport> transport,
                  RegionLayout layout)
-      : node_index_(communicator.node_index()),
-        node_count_(communicator.node_count()),
+      : node_index_(node_index),
+        node_count_(node_count),
         transport_(std::move(transport)),
         layout_(std::move(layout)),
         grid_(node_count_),
@@ -286,12 +286,16 @@ class SumExchange::Implementation {
   bool is_detached_ = false;
 };
 
-Result<SumExchange> SumExchange::create(Communicator& communicator, const SharedRegion& region) {
-  LOCKSTEP_ASSIGN_OR_RETURN(std::unique_ptr<NodeTransport> transport, communicator.open_node_transport());
-  LOCKSTEP_ASSIGN_OR_RETURN(RegionLayout layout,
-                            RegionLayout::create(region, communicator.node_count(), communicator.node_index(),
-                                                 transport->is_single_host()));
-  return SumExchange(std::make_unique<Implementation>(communicator, std::move(transport), std::move(layout)));
+Result<SumExchange> SumExchange::create(Communicator& communicator, const SharedRegion& region,
+                                        Granularity granularity) {
+  LOCKSTEP_ASSIGN_OR_RETURN(std::unique_ptr<NodeTransport> transport,
+                            communicator.open_node_transport(granularity));
+  const uint32_t node_index = communicator.get_node_index(granularity);
+  const uint32_t node_count = communicator.get_node_count(granularity);
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      RegionLayout layout, RegionLayout::create(region, node_count, node_index, transport->is_single_host()));
+  return SumExchange(
+      std::make_unique<Implementation>(node_index, node_count, std::move(transport), std::move(layout)));
 }
 
 SumExchange::SumExchange(std::unique_ptr<Implementation> implementation)

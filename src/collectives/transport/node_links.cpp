@@ -14,14 +14,15 @@ void append_bytes(std::vector<std::byte>& destination, ByteSpan bytes) {
 
 }  // namespace
 
-uint32_t NodeLinks::open_transport() {
-  if (topology_.node_count > 1) {
+uint32_t NodeLinks::open_transport(Granularity granularity) {
+  if (topology_.rank_count > 1) {
     link_source_.expect_links();
     read_buffer_.resize(kReadBufferSizeBytes);
   }
-  inboxes_.try_emplace(opened_transport_count_);
+  uint32_t& index = next_transport_indices_[static_cast<size_t>(granularity)];
+  inboxes_.try_emplace(index);
   ++open_transport_count_;
-  return opened_transport_count_++;
+  return std::exchange(index, index + 2);
 }
 
 void NodeLinks::close_transport(uint32_t transport_index) {
@@ -29,22 +30,21 @@ void NodeLinks::close_transport(uint32_t transport_index) {
   --open_transport_count_;
 }
 
-void NodeLinks::prepare_link(uint32_t node_index) {
-  if (topology_.node_index < node_index) request_link(node_index);
-  links_[node_index].is_requested = true;
+void NodeLinks::prepare_link(uint32_t rank) {
+  if (topology_.rank < rank) request_link(rank);
+  links_[rank].is_requested = true;
 }
 
-void NodeLinks::request_link(uint32_t node_index) {
-  Link& link = links_[node_index];
+void NodeLinks::request_link(uint32_t rank) {
+  Link& link = links_[rank];
   if (link.connections.empty() && !std::exchange(link.is_requested, true))
-    link_source_.request_link(topology_.first_ranks[node_index], LinkChannel::kNodeMessages);
+    link_source_.request_link(rank, LinkChannel::kNodeMessages);
 }
 
-void NodeLinks::send_message(uint32_t transport_index, uint32_t node_index, ByteSpan bytes,
-                             bool is_discardable) {
+void NodeLinks::send_message(uint32_t transport_index, uint32_t rank, ByteSpan bytes, bool is_discardable) {
   if (!executor_.status().ok()) return;
-  request_link(node_index);
-  Link& link = links_[node_index];
+  request_link(rank);
+  Link& link = links_[rank];
   const Header header{attempt_id_.value, transport_index, bytes.size(), Clock::now().time_since_epoch(),
                       std::exchange(link.next_reported_transit, link.minimum_transit)};
   const ByteSpan header_bytes = std::as_bytes(std::span(&header, 1));
@@ -60,8 +60,8 @@ void NodeLinks::send_message(uint32_t transport_index, uint32_t node_index, Byte
   if (queued_size_bytes_ > kMaximumQueuedSizeBytes) {
     executor_.report_error(make_error(
         ErrorCode::kResourceExhausted,
-        "node {} has queued more than {} bytes for nodes that lag, of which {} messages are for node {}",
-        topology_.node_index, kMaximumQueuedSizeBytes, link.queue.size(), node_index));
+        "rank {} has queued more than {} bytes for ranks that lag, of which {} messages are for rank {}",
+        topology_.rank, kMaximumQueuedSizeBytes, link.queue.size(), rank));
     return;
   }
   QueuedMessage& message = link.queue.emplace_back(QueuedMessage{.transport_index = transport_index,
@@ -72,8 +72,8 @@ void NodeLinks::send_message(uint32_t transport_index, uint32_t node_index, Byte
   append_bytes(message.bytes, bytes.subspan(std::max(written_size_bytes, sizeof(header)) - sizeof(header)));
 }
 
-void NodeLinks::discard_messages(uint32_t transport_index, uint32_t node_index) {
-  Link& link = links_[node_index];
+void NodeLinks::discard_messages(uint32_t transport_index, uint32_t rank) {
+  Link& link = links_[rank];
   link.discarding_transports.insert(transport_index);
   link.queue.remove_if([&](const QueuedMessage& message) {
     if (!message.is_discardable || message.has_begun || message.transport_index != transport_index)
@@ -83,22 +83,22 @@ void NodeLinks::discard_messages(uint32_t transport_index, uint32_t node_index) 
   });
 }
 
-std::optional<uint32_t> NodeLinks::find_unflushed_node(uint32_t transport_index) const {
-  for (const auto& [node_index, link] : links_) {
+std::optional<uint32_t> NodeLinks::find_unflushed_rank(uint32_t transport_index) const {
+  for (const auto& [rank, link] : links_) {
     if (!link.discarding_transports.contains(transport_index) &&
         std::ranges::find(link.queue, transport_index, &QueuedMessage::transport_index) != link.queue.end())
-      return node_index;
+      return rank;
   }
   return std::nullopt;
 }
 
 bool NodeLinks::advance_transfers() {
   while (std::optional<LinkSource::Link> link = link_source_.take_link(LinkChannel::kNodeMessages))
-    links_[topology_.find_node(link->peer_rank)].connections.push_back({std::move(link->bytes)});
+    links_[link->peer_rank].connections.push_back({std::move(link->bytes)});
   bool has_progress = false;
-  for (auto& [node_index, link] : links_) {
+  for (auto& [rank, link] : links_) {
     if (!link.queue.empty() && !link.connections.empty()) has_progress |= write_messages(link);
-    for (Connection& connection : link.connections) has_progress |= read_messages(node_index, connection);
+    for (Connection& connection : link.connections) has_progress |= read_messages(rank, connection);
   }
   return has_progress;
 }
@@ -120,18 +120,18 @@ bool NodeLinks::write_messages(Link& link) {
   return has_progress;
 }
 
-bool NodeLinks::read_messages(uint32_t node_index, Connection& connection) {
+bool NodeLinks::read_messages(uint32_t rank, Connection& connection) {
   bool has_progress = false;
   while (connection.channel->is_readable() && executor_.status().ok()) {
     iovec buffer = make_iovec(read_buffer_);
     ByteSpan bytes(read_buffer_.data(), connection.channel->read_some({&buffer, 1}));
     has_progress |= !bytes.empty();
-    while (!bytes.empty() && executor_.status().ok()) parse_bytes(node_index, connection, bytes);
+    while (!bytes.empty() && executor_.status().ok()) parse_bytes(rank, connection, bytes);
   }
   return has_progress;
 }
 
-void NodeLinks::parse_bytes(uint32_t node_index, Connection& connection, ByteSpan& bytes) {
+void NodeLinks::parse_bytes(uint32_t rank, Connection& connection, ByteSpan& bytes) {
   Header& header = connection.header;
   if (connection.header_size_bytes < sizeof(header)) {
     const ByteSpan part = clip_span(bytes, 0, sizeof(header) - connection.header_size_bytes);
@@ -142,8 +142,8 @@ void NodeLinks::parse_bytes(uint32_t node_index, Connection& connection, ByteSpa
     if (header.attempt_id != attempt_id_.value || header.size_bytes > kMaximumQueuedSizeBytes) {
       executor_.report_error(
           make_error(ErrorCode::kAborted,
-                     "rejected a message of {} bytes from node {} with attempt_id {:x}, expected {:x}",
-                     header.size_bytes, node_index, header.attempt_id, attempt_id_.value));
+                     "rejected a message of {} bytes from rank {} with attempt_id {:x}, expected {:x}",
+                     header.size_bytes, rank, header.attempt_id, attempt_id_.value));
       return;
     }
     connection.payload.reserve(header.size_bytes);
@@ -153,21 +153,22 @@ void NodeLinks::parse_bytes(uint32_t node_index, Connection& connection, ByteSpa
   bytes = bytes.subspan(part.size());
   if (connection.payload.size() < header.size_bytes) return;
   // The difference of the clocks cancels in the sum of both directions.
-  Link& link = links_[node_index];
+  Link& link = links_[rank];
   const Duration transit = link.next_reported_transit = Clock::now().time_since_epoch() - header.send_time;
   link.minimum_transit = std::min(link.minimum_transit, transit);
   if (header.reverse_transit != kUnknownTransit)
     link.longest_round_trip =
         std::max(link.longest_round_trip.value_or(Duration()), transit + header.reverse_transit);
-  NodeMessage message{node_index, std::exchange(connection.payload, {})};
+  NodeMessage message{rank, std::exchange(connection.payload, {})};
   connection.header_size_bytes = 0;
-  if (header.transport_index >= opened_transport_count_ || inboxes_.contains(header.transport_index))
+  if (header.transport_index >= next_transport_indices_[header.transport_index % 2] ||
+      inboxes_.contains(header.transport_index))
     inboxes_[header.transport_index].push_back(std::move(message));
 }
 
 Duration NodeLinks::take_link_delay() {
   std::vector<Duration> round_trips;
-  for (auto& [node_index, link] : links_) {
+  for (auto& [rank, link] : links_) {
     if (link.longest_round_trip) round_trips.push_back(*std::exchange(link.longest_round_trip, std::nullopt));
   }
   if (round_trips.empty()) return {};
@@ -177,11 +178,11 @@ Duration NodeLinks::take_link_delay() {
 }
 
 std::optional<uint32_t> NodeLinks::find_disconnected_rank() const {
-  const auto entry = awaited_node_index_ ? links_.find(*awaited_node_index_) : links_.end();
+  const auto entry = awaited_rank_ ? links_.find(*awaited_rank_) : links_.end();
   const auto is_closed = [](const Connection& connection) { return connection.channel->is_closed(); };
   if (entry == links_.end() || std::ranges::none_of(entry->second.connections, is_closed))
     return std::nullopt;
-  return topology_.first_ranks[entry->first];
+  return entry->first;
 }
 
 }  // namespace lockstep::collectives
