@@ -1,5 +1,7 @@
 #include "scan/program/benchmark_options.h"
 
+#include "ptycho/command/user_code_options.h"
+
 namespace lockstep::ptycho {
 namespace {
 
@@ -92,6 +94,7 @@ void add_benchmark_options(CLI::App& command, BenchmarkKind kind, BenchmarkOptio
   if (kind == BenchmarkKind::kScan) add_scan_benchmark_options(command, options);
   add_run_options(command, options);
   add_solver_options(command, workload.reconstruction);
+  add_user_code_options(command, workload.reconstruction.user_code);
 }
 
 }  // namespace lockstep::ptycho
