@@ -47,7 +47,8 @@ def solve_scan(gang: lockstep.Gang, scan: Scan) -> Solution:
             difference = np.where(scan.mask[index], 0, amplitudes[index] - model)
             residual = np.fft.ifft2(spectrum * np.fft.ifftshift(difference / (model + 1e-9)), norm="ortho")
             residual = residual.astype(np.complex64, order="C")
-            terms[..., :2] += quantize_terms((probe.conj() * residual).sum(0), bound).reshape(height, width, 2)
+            gradient = (probe.conj() * residual).sum(0)
+            terms[..., :2] += quantize_terms(gradient, bound).reshape(height, width, 2)
             terms[..., 2] += weight_terms
             probe_terms[:] += quantize_terms(patch.conj() * residual, bound**0.5).ravel()
             probe_weight_terms[:] += quantize_terms(abs(patch) ** 2, 16).ravel()

@@ -15,7 +15,7 @@ TILE_SIZE = 32
 def convert_table(name: str, values: ArrayLike) -> Array:
     table = np.asarray(values)
     if table.ndim != 2 or table.dtype.kind not in "iu":
-        raise TypeError(f"{name} is {table.dtype} of shape {table.shape}, expected a row of integers per item")
+        raise TypeError(f"{name} is {table.dtype} of shape {table.shape}, expected rows of integers")
     return table.astype(np.int64)
 
 
@@ -40,7 +40,7 @@ class SharedWork:
         if areas.shape != (len(holders), 4):
             raise ValueError(f"item_areas has shape {areas.shape}, expected {(len(holders), 4)}")
         if channel_count < 1 or dense_count < 0:
-            raise ValueError(f"channel_count {channel_count} is below 1, or dense_count {dense_count} below 0")
+            raise ValueError(f"channel_count {channel_count} is below 1 or dense_count {dense_count} below 0")
         holder_lists, group_indices, counts = np.unique(holders, False, True, True, axis=0)
         groups = [(count, row[row >= 0].tolist()) for count, row in zip(counts.tolist(), holder_lists)]
         items_by_id = np.argsort(group_indices.ravel(), kind="stable")
