@@ -62,6 +62,18 @@ TEST_F(GangStageTest, ReservedWorkersGetTheStageBeforeItsInputExists) {
   EXPECT_EQ(worker_count, 4);
 }
 
+TEST(GangLaunchTest, SizeOfTheLaunchCommandsIsLinearInTheNodeCount) {
+  constexpr uint32_t kNodeCount = 400;
+  ScriptedCluster cluster(kNodeCount, 1);
+  ASSERT_OK(
+      cluster.submit_job(make_job({{.kind = proto::STAGE_KIND_GANG, .process_count = kNodeCount}})).status());
+  size_t size_bytes = 0;
+  for (uint32_t worker_id = 1; worker_id <= kNodeCount; ++worker_id)
+    size_bytes += cluster.get_worker(worker_id).gangs.begin()->second.ByteSizeLong();
+  EXPECT_LT(size_bytes, 200 * kNodeCount);
+  RecordProperty("size_bytes", size_bytes);
+}
+
 TEST_F(GangStageTest, AbortsWithoutStoreButLaunchesOnlyDurableAttempt) {
   const proto::LaunchGang gang = start_gang();
   cluster_.hold_transactions(true);

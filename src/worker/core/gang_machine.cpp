@@ -14,11 +14,20 @@ constexpr Duration kDefaultCollectiveTimeout = std::chrono::minutes(30);
 /// diagnosis usually reports the differing arguments instead.
 constexpr Duration kVoteMismatchDelay = 6 * kProbeInterval;
 
+/// Adds an entry for each node. Only those of the tree position have content.
+proto::LaunchGang expand_tree_position(proto::LaunchGang launch) {
+  for (uint32_t index = launch.nodes_size(); index < launch.tree_position().node_count(); ++index) {
+    const auto node = launch.tree_position().nodes().find(index);
+    *launch.add_nodes() = node == launch.tree_position().nodes().end() ? proto::GangNode() : node->second;
+  }
+  return launch;
+}
+
 }  // namespace
 
 GangMachine::GangMachine(proto::LaunchGang launch, std::shared_ptr<const proto::DefineStage> definition,
                          Callbacks callbacks, LinkMonitor& monitor, TimePoint now)
-    : launch_(std::move(launch)),
+    : launch_(expand_tree_position(std::move(launch))),
       definition_(std::move(definition)),
       callbacks_(std::move(callbacks)),
       monitor_(monitor),
@@ -36,13 +45,21 @@ GangMachine::GangMachine(proto::LaunchGang launch, std::shared_ptr<const proto::
 
 void GangMachine::start_launch() {
   host_ = callbacks_.create_host(*this);
-  if (topology_.is_root()) {
-    proto::PeerMessage message;
-    message.mutable_data()->Swap(launch_.mutable_data());
-    distribute_data(message);
-  } else {
-    send_ping(topology_.parent(), {});
-  }
+  if (!topology_.is_root()) return send_ping(topology_.parent(), {});
+  proto::PeerMessage message;
+  *message.mutable_nodes()->mutable_nodes() = launch_.nodes();
+  send_to_children(message);
+  message.mutable_data()->Swap(launch_.mutable_data());
+  distribute_data(message);
+  host_->launch_ranks();
+}
+
+void GangMachine::handle_node_list(proto::PeerMessage& message) {
+  if (!launch_.has_tree_position() || message.nodes().nodes_size() != launch_.nodes_size()) return;
+  send_to_children(message);
+  launch_.mutable_nodes()->Swap(message.mutable_nodes()->mutable_nodes());
+  launch_.clear_tree_position();
+  topology_ = GangTopology(launch_);
   host_->launch_ranks();
 }
 
@@ -206,7 +223,9 @@ void GangMachine::handle_child_message(size_t child_index, proto::PeerMessage& m
 
 void GangMachine::handle_parent_message(proto::PeerMessage& message) {
   if (state_ == State::kLaunching) {
-    if (message.has_data() && !data_) {
+    if (message.has_nodes()) {
+      handle_node_list(message);
+    } else if (message.has_data() && !data_) {
       distribute_data(message);
     } else if (message.has_start_ranks() && data_) {
       master_port_ = message.start_ranks().master_port();

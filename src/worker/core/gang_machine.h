@@ -31,7 +31,7 @@ class GangMachine {
               Callbacks callbacks, LinkMonitor& monitor, TimePoint now);
   GangMachine(const GangMachine&) = delete;
 
-  /// Creates the host, connects to the parent and launches the local ranks.
+  /// Creates the host and connects to the parent. The local ranks are launched when all nodes are known.
   void start_launch();
   /// Call every kProbeInterval, after the monitor's tick.
   void handle_tick(TimePoint now);
@@ -95,7 +95,8 @@ class GangMachine {
   Duration get_active_time() const { return clock_.get_active_time(); }
   bool is_active() const { return state_ == State::kLaunching || state_ == State::kRunning; }
   AttemptId attempt_id() const { return {launch_.attempt_id()}; }
-  /// The command, without its `data`.
+  /// The command, without its `data`. Until GangHost::launch_ranks, only the `nodes` of this node and its
+  /// tree neighbours have content.
   const proto::LaunchGang& launch() const { return launch_; }
   const proto::DefineStage& definition() const { return *definition_; }
   const GangTopology& topology() const { return topology_; }
@@ -112,6 +113,7 @@ class GangMachine {
   // The start fence and key-value fences.
   void handle_child_message(size_t child_index, proto::PeerMessage& message);
   void handle_parent_message(proto::PeerMessage& message);
+  void handle_node_list(proto::PeerMessage& message);
   void distribute_data(proto::PeerMessage& message);
   void record_phase(const std::string& name, double seconds);
   void advance_start_fence();

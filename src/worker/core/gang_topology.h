@@ -3,18 +3,17 @@
 #include <optional>
 #include <vector>
 
+#include "common/gang_tree.h"
 #include "proto/worker.pb.h"
 
 namespace lockstep {
-
-/// Three levels below the root hold 584 nodes.
-inline constexpr uint32_t kTreeFanout = 8;
 
 /// One node's view of an attempt's ranks and tree. Node 0 is the root, and the tree is numbered in preorder,
 /// so that a node's data followed by that of its children is in rank order.
 class GangTopology {
  public:
-  /// Requires launch.node_index() < launch.nodes_size().
+  /// Requires launch.node_index() < launch.nodes_size(). While `launch` has a tree_position, the
+  /// functions about ranks are valid only for this node's own.
   explicit GangTopology(const proto::LaunchGang& launch);
 
   uint32_t node_index() const { return node_index_; }

@@ -23,6 +23,14 @@ std::optional<proto::Failure> check_result_size(const google::protobuf::MessageL
   return failure;
 }
 
+bool has_local_ranks(const proto::LaunchGang& launch) {
+  if (launch.node_index() == 0) return !launch.nodes().empty() && launch.nodes(0).rank_count() > 0;
+  const proto::TreePosition& position = launch.tree_position();
+  const auto node = position.nodes().find(launch.node_index());
+  return launch.node_index() < position.node_count() && node != position.nodes().end() &&
+         node->second.rank_count() > 0;
+}
+
 }  // namespace
 
 WorkerMachine::WorkerMachine(WorkerHost& host, LinkMonitor& monitor, WorkerMachineOptions options,
@@ -213,7 +221,7 @@ void WorkerMachine::launch_gang(proto::LaunchGang launch, TimePoint now) {
   auto definition = find_stage({launch.job_id()}, launch.stage_index());
   if (!definition.ok()) return refuse_gang(attempt_id, definition.status());
   const uint32_t node_index = launch.node_index();
-  if (std::cmp_greater_equal(node_index, launch.nodes_size()) || launch.nodes(node_index).rank_count() == 0) {
+  if (!has_local_ranks(launch)) {
     return refuse_gang(attempt_id,
                        make_error(ErrorCode::kInvalidArgument, "node_index {} has no ranks", node_index));
   }

@@ -5,7 +5,7 @@
 namespace lockstep {
 namespace {
 
-constexpr uint32_t kGangProtocolVersion = 2;
+constexpr uint32_t kGangProtocolVersion = 3;
 constexpr int kMaximumPortSelectionCount = 100;
 constexpr Duration kHeldConnectionTimeout = std::chrono::seconds(10);
 constexpr size_t kMaximumHeldConnectionCount = 1024;

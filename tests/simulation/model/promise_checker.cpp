@@ -2,13 +2,22 @@
 
 namespace lockstep::simulation {
 
-void PromiseChecker::record_launch(const proto::LaunchGang& launch, const proto::Stage& stage) {
+void PromiseChecker::record_launch(const proto::LaunchGang& launch) {
   const AttemptId attempt_id{launch.attempt_id()};
   Attempt& attempt = attempts_[attempt_id];
   attempt.stage = {{launch.job_id()}, launch.stage_index()};
   attempt.attempt_number = launch.attempt_number();
   attempt.active_workers.insert({launch.nodes(launch.node_index()).address().worker_id()});
 
+  const auto numbered = attempts_by_number_[attempt.stage].emplace(attempt.attempt_number, attempt_id).first;
+  kernel_.check_invariant(numbered->second == attempt_id, "P3: job {} reused attempt number {}",
+                          launch.job_id(), attempt.attempt_number);
+  check_attempt_order(attempt.stage);
+}
+
+void PromiseChecker::record_ranks_created(const proto::LaunchGang& launch, const proto::Stage& stage) {
+  Attempt& attempt = attempts_.at({launch.attempt_id()});
+  ++attempt.created_node_count;
   uint32_t rank_count = 0;
   for (const proto::GangNode& node : launch.nodes()) rank_count += node.rank_count();
   attempt.rank_count = rank_count;
@@ -18,14 +27,6 @@ void PromiseChecker::record_launch(const proto::LaunchGang& launch, const proto:
                           "P1: job {} launched {} of {} ranks", launch.job_id(), rank_count,
                           stage.process_count());
   if (rank_count < stage.process_count()) kernel_.count_branch("gang launched with fewer ranks");
-  const auto numbered = attempts_by_number_[attempt.stage].emplace(attempt.attempt_number, attempt_id).first;
-  kernel_.check_invariant(numbered->second == attempt_id, "P3: job {} reused attempt number {}",
-                          launch.job_id(), attempt.attempt_number);
-  check_attempt_order(attempt.stage);
-}
-
-void PromiseChecker::record_ranks_created(const proto::LaunchGang& launch) {
-  ++attempts_.at({launch.attempt_id()}).created_node_count;
 }
 
 void PromiseChecker::record_user_code_entry(const proto::LaunchGang& launch, uint64_t restored_round) {

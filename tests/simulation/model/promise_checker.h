@@ -16,8 +16,8 @@ class PromiseChecker {
  public:
   explicit PromiseChecker(Kernel& kernel) : kernel_(kernel) {}
 
-  void record_launch(const proto::LaunchGang& launch, const proto::Stage& stage);
-  void record_ranks_created(const proto::LaunchGang& launch);
+  void record_launch(const proto::LaunchGang& launch);
+  void record_ranks_created(const proto::LaunchGang& launch, const proto::Stage& stage);
   void record_user_code_entry(const proto::LaunchGang& launch, uint64_t restored_round);
   void record_checkpoint_acknowledgement(const proto::LaunchGang& launch, uint64_t round);
   /// A rank got the acknowledgement of the attempt's output, or a client read data that derives from it.

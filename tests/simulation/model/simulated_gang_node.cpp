@@ -17,7 +17,7 @@ SimulatedGangNode::SimulatedGangNode(World& world, WorkerId worker_id, const Lif
       send_event_(std::move(send_event)),
       attempt_id_(machine.attempt_id()) {
   registry_[attempt_id_] = this;
-  world_.checker.record_launch(machine_.launch(), get_stage());
+  world_.checker.record_launch(machine_.launch());
 }
 
 SimulatedGangNode::~SimulatedGangNode() {
@@ -93,7 +93,7 @@ void SimulatedGangNode::launch_ranks() {
                             launch.node_index(), launch.job_id(), launch.stage_index(),
                             launch.attempt_number(), attempt_id_.value);
   schedule_step(300ms, [this] {
-    world_.checker.record_ranks_created(machine_.launch());
+    world_.checker.record_ranks_created(machine_.launch(), get_stage());
     machine_.handle_ranks_launched(std::vector<uint32_t>(machine_.topology().local_rank_count(), 1), {});
   });
 }

@@ -44,6 +44,18 @@ void enter_collective(RecordingGangHost& host, uint64_t hash, const std::string&
   call.set_description(description);
 }
 
+TEST(GangLaunchTest, EachNodeLaunchesOnceWhenTheTreeHasDeliveredAllNodes) {
+  InMemoryGang gang(100, 3);
+  const GangMachine& leaf = gang.nodes.back();
+  EXPECT_EQ(leaf.topology().first_local_rank(), 297U);
+  EXPECT_EQ(gang.hosts.back()->launch_count, 0);
+  gang.deliver_messages();
+  for (const RecordingGangHost* host : gang.hosts) EXPECT_EQ(host->launch_count, 1);
+  EXPECT_EQ(leaf.topology().rank_count(), 300U);
+  EXPECT_EQ(leaf.topology().first_local_rank(), 297U);
+  EXPECT_EQ(leaf.launch().nodes(41).address().host(), "host-42");
+}
+
 TEST(FirstContactTest, TimeoutIsLongerWithoutTheLeadersConfirmation) {
   for (const auto& [node_count, tolerated_delay] : {std::pair(3, 2000ms), std::pair(400, 7750ms)}) {
     InMemoryGang gang(node_count, 1);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <numeric>
 
 #include "worker/core/gang_machine.h"
 
@@ -21,7 +22,18 @@ inline proto::LaunchGang make_test_launch(const std::vector<uint32_t>& rank_coun
     node.mutable_address()->set_worker_id(launch.nodes_size());
     node.mutable_address()->set_host("host-" + std::to_string(has_one_host ? 1 : launch.nodes_size()));
   }
-  if (node_index == 0) launch.mutable_data()->set_restored_round(40);
+  if (node_index == 0) {
+    launch.mutable_data()->set_restored_round(40);
+    return launch;
+  }
+  proto::TreePosition& position = *launch.mutable_tree_position();
+  position.set_node_count(rank_counts.size());
+  position.set_first_rank(std::reduce(rank_counts.begin(), rank_counts.begin() + node_index));
+  auto [parent, indices] = find_tree_neighbours(node_index, rank_counts.size());
+  indices.insert(indices.end(), {parent, node_index});
+  for (const uint32_t index : indices)
+    (*position.mutable_nodes())[index] = launch.nodes(static_cast<int>(index));
+  launch.clear_nodes();
   return launch;
 }
 
@@ -32,7 +44,7 @@ struct RecordingGangHost : GangHost {
   }
   std::optional<uint32_t> find_stalled_connection(Duration, Duration) override { return stalled_node; }
   bool is_transferring(uint32_t /*local_rank*/) const override { return has_bytes_in_transit; }
-  void launch_ranks() override {}
+  void launch_ranks() override { ++launch_count; }
   void start_ranks(proto::GangData gang_data) override { data = std::move(gang_data); }
   void complete_fence() override { ++completed_fence_count; }
   void store_blocks(bool /*is_output*/) override { ++store_count; }
@@ -47,6 +59,7 @@ struct RecordingGangHost : GangHost {
   std::deque<std::pair<uint32_t, proto::PeerMessage>> outbox;
   std::optional<uint32_t> stalled_node;
   std::optional<proto::GangData> data;
+  int launch_count = 0;
   int completed_fence_count = 0;
   int store_count = 0;
   int acknowledged_count = 0;
@@ -82,6 +95,7 @@ class InMemoryGang {
   }
 
   void launch_all_ranks() {
+    deliver_messages();
     for (GangMachine& node : nodes) node.handle_ranks_launched({}, {});
     deliver_messages();
   }

@@ -4,6 +4,7 @@
 
 #include "common/error_message.h"
 #include "common/failure_message.h"
+#include "common/gang_tree.h"
 #include "common/message_limits.h"
 #include "common/rank_resources.h"
 
@@ -18,6 +19,22 @@ constexpr Duration kCommitTimeout = std::chrono::seconds(60);
 
 uint32_t get_output_partition_count(const proto::Stage& spec) {
   return spec.output_partition_count() > 0 ? spec.output_partition_count() : spec.process_count();
+}
+
+using GangNodes = google::protobuf::RepeatedPtrField<proto::GangNode>;
+
+proto::TreePosition make_tree_position(const GangNodes& nodes, uint32_t node_index, uint32_t first_rank) {
+  proto::TreePosition position;
+  position.set_node_count(nodes.size());
+  position.set_first_rank(first_rank);
+  const auto add_node = [&](uint32_t index) {
+    (*position.mutable_nodes())[index] = nodes[static_cast<int>(index)];
+  };
+  const TreeNeighbours neighbours = find_tree_neighbours(node_index, nodes.size());
+  add_node(node_index);
+  add_node(neighbours.parent);
+  std::ranges::for_each(neighbours.children, add_node);
+  return position;
 }
 
 proto::Failure make_worker_failure(WorkerId worker_id, const Status& error) {
@@ -180,29 +197,35 @@ void GangStage::launch_attempt(const GangPlacement& placement) {
 
 void GangStage::send_launches(proto::GangData data) {
   const proto::AttemptRecord& attempt = attempts_.get_last_attempt();
-  proto::Command shared_command;
-  proto::LaunchGang& launch = *shared_command.mutable_launch_gang();
+  proto::Command command;
+  proto::LaunchGang& launch = *command.mutable_launch_gang();
   launch.set_job_id(key_.job_id.value);
   launch.set_stage_index(key_.stage_index);
   launch.set_attempt_id(attempt.attempt_id());
   launch.set_attempt_number(attempt.info().attempt_number());
   launch.set_uses_single_host_schedules(attempt.uses_single_host_schedules());
   launch.set_replication_factor(output_.get_policy().replication_factor);
+  launch.mutable_data()->Swap(&data);
   for (int index = 0; index < attempt.node_worker_ids_size(); ++index) {
     proto::GangNode& node = *launch.add_nodes();
     *node.mutable_address() = context_.membership.get_address({attempt.node_worker_ids(index)});
     node.set_rank_count(attempt.node_rank_counts(index));
   }
-  const std::string shared_fields = shared_command.SerializeAsString();
 
-  for (int index = 0; index < attempt.node_worker_ids_size(); ++index) {
+  const GangNodes nodes = launch.nodes();
+  uint32_t first_rank = 0;
+  for (int index = 0; index < nodes.size(); ++index) {
+    if (index > 0) {
+      launch.set_node_index(index);
+      launch.clear_nodes();
+      launch.clear_data();
+      *launch.mutable_tree_position() = make_tree_position(nodes, index, first_rank);
+    }
     const WorkerId worker_id{attempt.node_worker_ids(index)};
-    proto::Command command;
-    command.mutable_launch_gang()->set_node_index(index);
-    if (index == 0) command.mutable_launch_gang()->mutable_data()->Swap(&data);
     context_.membership.send_witnesses(worker_id);
     owner_.define_stage(worker_id, key_.stage_index);
-    context_.membership.send_command(worker_id, command, shared_fields);
+    context_.membership.send_command(worker_id, command);
+    first_rank += nodes[index].rank_count();
   }
   launch_timeout_.start(context_.options.launch_timeout,
                         [this, attempt_id = AttemptId{attempt.attempt_id()}] {
