@@ -80,6 +80,8 @@ HealthTimeouts read_timeouts(TomlReader& reader) {
   timeouts.link_timeout =
       read_timeout("link_timeout_milliseconds", timeouts.worker_timeout, kMaximumLinkTimeout,
                    std::max(timeouts.link_timeout, timeouts.worker_timeout));
+  timeouts.fence_timeout = read_timeout("fence_timeout_milliseconds", kMinimumFenceTimeout,
+                                        timeouts.worker_timeout, timeouts.worker_timeout);
   return timeouts;
 }
 

@@ -76,19 +76,23 @@ std::vector<proto::Datagram::Probe> LinkMonitor::handle_tick(TimePoint now) {
   const Duration probe_delay = std::clamp(std::exchange(watched_link_count_, 0) * kProbeDelayPerLink,
                                           kHeartbeatInterval, timeouts_.link_timeout / 4);
   std::vector<proto::Datagram::Probe> probes;
+  has_new_long_silence_ = false;
   for (auto& [peer, link] : links_) {
-    const bool is_watched = !has_elapsed(link.watch_time, kWatchDuration);
-    watched_link_count_ += is_watched ? 1 : 0;
+    watched_link_count_ += is_watched(link) ? 1 : 0;
     const bool is_probe_due = !link.has_answered || has_elapsed(link.silence_start_time, probe_delay);
-    if (is_watched && is_probe_due && !link.first_probe_time)
+    if (is_watched(link) && is_probe_due && !link.first_probe_time)
       link.first_probe_time = clock_.get_active_time();
     if (!link.first_probe_time) continue;
     link.state = compute_state(link);
+    if (has_missed_probe(link) && has_elapsed(link.silence_start_time, timeouts_.fence_timeout))
+      has_new_long_silence_ |= !std::exchange(link.has_long_silence, true);
     *probes.emplace_back().mutable_target() = peer;
     probes.back().set_probe_id(seed_ + clock_.get_active_time().count());
   }
   return probes;
 }
+
+bool LinkMonitor::is_watched(const Link& link) const { return !has_elapsed(link.watch_time, kWatchDuration); }
 
 proto::LinkState LinkMonitor::compute_state(const Link& link) const {
   const Duration probe_timeout = timeouts_.worker_timeout - kHeartbeatInterval;
@@ -97,6 +101,15 @@ proto::LinkState LinkMonitor::compute_state(const Link& link) const {
   const bool has_failed = has_elapsed(link.silence_start_time, timeouts_.link_timeout) ||
                           (link.is_failure_confirmed && has_elapsed(*link.first_probe_time, probe_timeout));
   return has_failed ? proto::LINK_STATE_UNREACHABLE : proto::LINK_STATE_SILENT;
+}
+
+std::map<WorkerId, Duration> LinkMonitor::list_silences() const {
+  const std::scoped_lock lock(mutex_);
+  std::map<WorkerId, Duration> silences;
+  for (const auto& [peer, link] : links_) {
+    if (has_missed_probe(link)) silences[{peer.worker_id()}] = get_age(link.silence_start_time);
+  }
+  return silences;
 }
 
 proto::HealthReport LinkMonitor::take_report() {

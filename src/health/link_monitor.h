@@ -36,6 +36,10 @@ class LinkMonitor {
   bool is_idle() const { return watched_link_count_ == 0; }  ///< Call on the thread of handle_tick.
   /// Lists the links that are not reachable, and those that have recovered since the previous call.
   proto::HealthReport take_report();
+  /// Returns the silence of each watched peer that has answered before, and has now missed a probe.
+  std::map<WorkerId, Duration> list_silences() const;
+  /// Whether one of those silences has reached the fence timeout in the latest tick.
+  bool has_new_long_silence() const { return has_new_long_silence_; }  ///< Call on the thread of handle_tick.
 
  private:
   /// All times are active times.
@@ -47,6 +51,7 @@ class LinkMonitor {
     bool has_answered = false;
     bool is_failure_confirmed = false;
     bool needs_report = false;
+    bool has_long_silence = false;
     proto::LinkState state = proto::LINK_STATE_REACHABLE;
   };
 
@@ -62,6 +67,11 @@ class LinkMonitor {
   bool has_elapsed(Duration time, Duration duration) const {
     return get_age(time) + kTickTolerance >= duration;
   }
+  bool is_watched(const Link& link) const;
+  bool has_missed_probe(const Link& link) const {
+    return link.has_answered && is_watched(link) && link.first_probe_time &&
+           has_elapsed(*link.first_probe_time, kProbeInterval);
+  }
   proto::LinkState compute_state(const Link& link) const;
 
   const uint64_t seed_;
@@ -70,6 +80,7 @@ class LinkMonitor {
   ActiveClock clock_;
   std::map<proto::WorkerAddress, Link, AddressOrder> links_;
   int64_t watched_link_count_ = 0;
+  bool has_new_long_silence_ = false;
 };
 
 }  // namespace lockstep

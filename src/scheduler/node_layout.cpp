@@ -1,9 +1,13 @@
 #include "scheduler/node_layout.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace lockstep::scheduling {
 namespace {
+
+/// Bounds the search for spares in each ranking, beyond the gang's own workers.
+constexpr size_t kSpareCandidateCount = 64;
 
 /// The smallest value is the best worker for a node.
 struct Candidate {
@@ -12,6 +16,7 @@ struct Candidate {
   bool is_avoided = false;
   bool needs_move = false;
   bool has_previous_node = false;
+  bool lacks_program = false;
   uint32_t slot_count = 0;
   WorkerId worker_id;
 
@@ -34,6 +39,7 @@ std::vector<Candidate> list_candidates(const WaitingGang& gang, const SlotSource
     candidates.push_back({.condition = sources.workers.find_worker(worker_id)->condition,
                           .is_avoided = gang.request.avoided_workers.contains(worker_id),
                           .has_previous_node = has_node,
+                          .lacks_program = !has_node && !gang.request.spare_workers.contains(worker_id),
                           .slot_count = slot_count,
                           .worker_id = worker_id});
   }
@@ -80,6 +86,34 @@ std::vector<WorkerSlots> match_previous_nodes(const WaitingGang& gang, const Slo
     if (!assign_workers(equal_nodes, candidates)) return {};
   }
   return nodes;
+}
+
+std::set<WorkerId> select_spare_workers(const WaitingGang& gang, const WorkerTable& workers, size_t count) {
+  const SlotSources sources{workers, std::span(gang.job->pool->tiers).first(1)};
+  std::set<WorkerId> node_ids;
+  uint32_t node_slot_count = 0;
+  for (const WorkerSlots& node : gang.previous_slots) {
+    node_ids.insert(node.worker_id);
+    node_slot_count = std::max(node_slot_count, node.slot_count);
+  }
+  std::set<WorkerId> spare_ids;
+  const auto try_add_spare = [&](WorkerId worker_id) {
+    if (spare_ids.size() < count && !node_ids.contains(worker_id) &&
+        count_obtainable_slots(gang, sources, worker_id) >= node_slot_count)
+      spare_ids.insert(worker_id);
+  };
+  const auto search_ranking = [&](const WorkerRanking& ranking) {
+    for (const auto& [slot_count, worker_id] :
+         ranking.get_entries() | std::views::reverse |
+             std::views::take(node_ids.size() + count + kSpareCandidateCount))
+      try_add_spare(worker_id);
+  };
+  std::ranges::for_each(gang.request.spare_workers, try_add_spare);
+  search_ranking(sources.tiers.front().free_slots);
+  for (const auto& [priority, tasks] : sources.tiers.front().task_slots_by_priority) {
+    if (priority < gang.job->policy.priority) search_ranking(tasks);
+  }
+  return spare_ids;
 }
 
 std::vector<WorkerSlots> order_reserved_workers(const WaitingGang& gang) {

@@ -14,4 +14,7 @@ std::vector<WorkerSlots> match_previous_nodes(const WaitingGang& gang, const Slo
 /// possible keep their ranks and reuse their input.
 std::vector<WorkerSlots> order_reserved_workers(const WaitingGang& gang);
 
+/// Implements Scheduler::select_spare_workers for the gang's previous nodes and spares.
+std::set<WorkerId> select_spare_workers(const WaitingGang& gang, const WorkerTable& workers, size_t count);
+
 }  // namespace lockstep::scheduling

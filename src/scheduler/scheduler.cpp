@@ -2,6 +2,7 @@
 
 #include "scheduler/gang_packing.h"
 #include "scheduler/loading_placement.h"
+#include "scheduler/node_layout.h"
 #include "scheduler/rank_packing.h"
 #include "scheduler/scheduling_pass.h"
 #include "scheduler/service_placement.h"
@@ -274,6 +275,18 @@ uint64_t Scheduler::count_spare_ranks(JobId job_id, const RankResources& resourc
   gang.request.rank_resources = resources;
   return count_obtainable_slots(gang, {state_->workers, std::span(gang.job->pool->tiers).first(1)}) /
          resources.core_count;
+}
+
+std::set<WorkerId> Scheduler::select_spare_workers(JobId job_id, std::span<const WorkerSlots> nodes,
+                                                   const RankResources& resources,
+                                                   const std::set<WorkerId>& previous_ids,
+                                                   size_t count) const {
+  WaitingGang gang;
+  gang.job = &state_->get_job(job_id);
+  gang.request.rank_resources = resources;
+  gang.request.spare_workers = previous_ids;
+  gang.previous_slots = scheduling::convert_to_slots({nodes.begin(), nodes.end()}, resources);
+  return scheduling::select_spare_workers(gang, state_->workers, count);
 }
 
 bool Scheduler::accepts_work(WorkerId worker_id) const {

@@ -43,6 +43,11 @@ class Scheduler {
   uint32_t get_used_slot_count(JobId job_id) const;
   /// Counts the further ranks of a gang of the job that healthy workers could take at once.
   uint64_t count_spare_ranks(JobId job_id, const RankResources& resources = {}) const;
+  /// Selects up to `count` healthy workers outside `nodes` that could take over any of them at once. It keeps
+  /// those of `previous_ids` that still can.
+  std::set<WorkerId> select_spare_workers(JobId job_id, std::span<const WorkerSlots> nodes,
+                                          const RankResources& resources,
+                                          const std::set<WorkerId>& previous_ids, size_t count) const;
   /// Whether the worker is live and not draining.
   bool accepts_work(WorkerId worker_id) const;
   /// Whether a waiting stage would take free slots of `worker_ids` before a retry of the job's gang.

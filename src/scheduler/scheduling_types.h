@@ -79,6 +79,8 @@ struct GangRequest {
   bool can_load = false;  ///< A loading attempt could be launched now.
   /// The nodes of its loading attempt, which holds their GPUs and memory. It reserves only their slots.
   std::vector<WorkerSlots> loading_nodes;
+  std::set<WorkerId>
+      spare_workers;  ///< They have the program, so they are the first choice for a node that moves.
 };
 
 /// The waiting tasks of a stage that have failed before, and the workers on which they failed.

@@ -74,6 +74,35 @@ TEST(GangLaunchTest, SizeOfTheLaunchCommandsIsLinearInTheNodeCount) {
   RecordProperty("size_bytes", size_bytes);
 }
 
+TEST_F(GangStageTest, SpareWithTheProgramTakesTheIndexOfALostNode) {
+  const proto::LaunchGang gang = start_gang();
+  cluster_.advance_time(2s);
+  std::vector<uint32_t> spare_ids;
+  for (uint32_t worker_id = 1; worker_id <= 6; ++worker_id) {
+    if (std::ranges::any_of(cluster_.get_worker(worker_id).commands, &proto::Command::has_prefetch_program))
+      spare_ids.push_back(worker_id);
+  }
+  ASSERT_EQ(spare_ids.size(), 1U);
+  cluster_.crash_worker(gang.nodes(0).address().worker_id());
+  cluster_.advance_time(1s);
+  const proto::LaunchGang retry = cluster_.find_gang().value();
+  EXPECT_EQ(retry.nodes(0).address().worker_id(), spare_ids[0]);
+  EXPECT_EQ(retry.nodes(1).address().worker_id(), gang.nodes(1).address().worker_id());
+}
+
+TEST_F(GangStageTest, NodeLeavesItsWorkerOnlyAfterTheSecondKill) {
+  const uint32_t worker_id = start_gang().nodes(1).address().worker_id();
+  for (const bool should_stay : {true, false}) {
+    proto::WorkerEvent event;
+    event.mutable_gang_failed()->set_attempt_id(wire_up_gang().attempt_id());
+    event.mutable_gang_failed()->mutable_failure()->set_is_killed(true);
+    event.mutable_gang_failed()->mutable_failure()->set_reporting_worker_id(worker_id);
+    cluster_.send_event(worker_id, event);
+    cluster_.advance_time(2s);
+    EXPECT_EQ(cluster_.find_gang().value().nodes(1).address().worker_id() == worker_id, should_stay);
+  }
+}
+
 TEST_F(GangStageTest, AbortsWithoutStoreButLaunchesOnlyDurableAttempt) {
   const proto::LaunchGang gang = start_gang();
   cluster_.hold_transactions(true);

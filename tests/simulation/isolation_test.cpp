@@ -107,6 +107,16 @@ TEST_F(IsolationTest, GangOfAWorkerWithoutPeersWaitsForACoordinator) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_gang()), "has_gang");
 }
 
+TEST_F(IsolationTest, OnlyRemainingWorkerIsNoMajorityOnceOthersCanReturn) {
+  for (uint32_t offset = 0; offset < 5; ++offset)
+    scan_.cluster.crash_worker({(worker_id_.value + offset) % 6 + 1}, 6s);
+  scan_.kernel.run_for(5s);
+  ASSERT_TRUE(has_gang());
+  world_.network.isolate_machine(get_worker_machine(worker_id_), kFaultDuration);
+  scan_.kernel.run_for(kAbortLimit);
+  EXPECT_FALSE(has_gang());
+}
+
 TEST_F(IsolationTest, GangSurvivesAnOutageOfTheCoordinatorAndOfTwoWorkers) {
   scan_.cluster.crash_coordinator(0, 60s);
   for (const uint32_t offset : {0, 1})

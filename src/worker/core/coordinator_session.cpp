@@ -91,6 +91,9 @@ bool CoordinatorSession::handle_tick(TimePoint now) {
     for (size_t index = 0; index < coordinator_count_; ++index) send_probe(index);
   } else if (is_heartbeat_due && active_time < congestion_end_time_) {
     send_probe(coordinator_index_);
+  } else if (state_ == State::kConnecting && highest_epoch_ > 0) {
+    // Trying the coordinators in turn would take several reconnection delays to find a new leader.
+    for (size_t index = 0; index < coordinator_count_; ++index) send_probe(index, /*may_be_cut_off=*/false);
   }
   return is_heartbeat_due;
 }
@@ -104,16 +107,17 @@ bool CoordinatorSession::has_no_leader() const {
   return !is_registered() && clock_.get_active_time() - leader_contact_time_ > kLeaderSearchTimeout;
 }
 
-void CoordinatorSession::send_probe(size_t coordinator_index) {
+void CoordinatorSession::send_probe(size_t coordinator_index, bool may_be_cut_off) {
   proto::Datagram datagram;
   proto::Datagram::LeaderProbe& probe = *datagram.mutable_leader_probe();
   probe.set_worker_id(worker_id_.value);
   probe.set_incarnation(incarnation_);
   probe.set_connection_number(connection_number_);
   probe.set_coordinator_index(coordinator_index);
-  probe.set_is_cut_off(has_no_leader() ||
-                       clock_.get_active_time() - std::max(receive_time_, silence_start_time_) >
-                           timeouts_.get_suspicion_timeout());
+  probe.set_is_cut_off(
+      may_be_cut_off &&
+      (has_no_leader() || clock_.get_active_time() - std::max(receive_time_, silence_start_time_) >
+                              timeouts_.get_suspicion_timeout()));
   host_.send_datagram_to_coordinator(coordinator_index, datagram);
 }
 

@@ -39,7 +39,7 @@ class CoordinatorSession {
   void connect_after(Duration delay);
   /// Whether no leader has answered for longer than an election takes, even if connections fail at once.
   bool has_no_leader() const;
-  void send_probe(size_t coordinator_index);
+  void send_probe(size_t coordinator_index, bool may_be_cut_off = true);
 
   WorkerHost& host_;
   WorkerId worker_id_;

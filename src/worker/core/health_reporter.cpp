@@ -67,6 +67,8 @@ proto::Heartbeat HealthReporter::make_heartbeat(TimePoint now) {
   if (now >= test_end_time_ && !is_measuring_machine_)
     report.set_finished_test_id(std::exchange(test_, {}).test_id());
   proto::Heartbeat heartbeat;
+  for (const auto& [peer_id, silence] : monitor_.list_silences())
+    (*heartbeat.mutable_peer_silences())[peer_id.value] = static_cast<float>(to_seconds(silence));
   if (report.ByteSizeLong() > 0) *heartbeat.mutable_report() = std::move(report);
   return heartbeat;
 }

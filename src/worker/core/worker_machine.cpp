@@ -45,7 +45,7 @@ WorkerMachine::WorkerMachine(WorkerHost& host, LinkMonitor& monitor, WorkerMachi
 
 void WorkerMachine::handle_tick(TimePoint now) {
   health_.handle_tick(now);
-  if (session_.handle_tick(now)) {
+  if (session_.handle_tick(now) || (is_registered() && monitor_.has_new_long_silence())) {
     proto::WorkerEvent event;
     *event.mutable_heartbeat() = health_.make_heartbeat(now);
     event.mutable_heartbeat()->set_leader_seconds(leader_seconds_);
@@ -117,7 +117,8 @@ void WorkerMachine::handle_accepted(const proto::WorkerAccepted& acceptance) {
   HealthTimeouts timeouts;
   if (acceptance.worker_timeout_seconds() > 0) {
     timeouts = {.worker_timeout = from_seconds(acceptance.worker_timeout_seconds()),
-                .link_timeout = from_seconds(acceptance.link_timeout_seconds())};
+                .link_timeout = from_seconds(acceptance.link_timeout_seconds()),
+                .fence_timeout = from_seconds(acceptance.fence_timeout_seconds())};
   }
   if (!session_.complete_registration(timeouts)) return;
   description_.clear_follows_planned_stop();
@@ -160,6 +161,12 @@ void WorkerMachine::execute_command(proto::Command& command, TimePoint now) {
       return health_.start_test(command.test_worker(), now);
     case proto::Command::kDefineStage:
       return define_stage(std::move(*command.mutable_define_stage()));
+    case proto::Command::kPrefetchProgram:
+      if (const auto definition =
+              find_stage({command.prefetch_program().job_id()}, command.prefetch_program().stage_index());
+          definition.ok())
+        host_.prefetch_program(**definition);
+      return;
     case proto::Command::kReleaseJob:
       return release_job({command.release_job().job_id()});
     case proto::Command::kLaunchGang:

@@ -73,6 +73,8 @@ void CauseChecker::check_log_line(const std::string& line) {
     const AttemptKey key{parse_number_after(line, "job_id="), parse_number_after(line, "stage_index="),
                          parse_number_after(line, "attempt_number=")};
     fenced_attempts_.insert(key);
+    if (line.find("neither the leader nor its peers") != std::string::npos)
+      kernel_.count_branch("gang fenced before its worker was lost");
     if (const size_t position = line.find("preempted: "); position != std::string::npos) {
       const bool lacks_memory = line.find("GPUs or memory", position) != std::string::npos;
       kernel_.count_branch(lacks_memory ? "loading gang preempted for its memory"

@@ -11,26 +11,27 @@ constexpr Duration kFaultPhaseDuration = 20s;
 constexpr Duration kCompletionTimeout = 240s;
 constexpr Duration kConvergenceTimeout = 120s;
 
-ClusterShape draw_cluster_shape(Kernel& kernel, bool has_storage_faults) {
+ClusterShape draw_cluster_shape(Kernel& kernel, const ScenarioOptions& options) {
   ClusterShape shape{.coordinator_count = kernel.draw_boolean(0.7) ? 3U : 1U,
                      .replication_factor = kernel.draw_integer(2, 3)};
   // A gang's tree has inner nodes from 10 workers on, and three levels below its root from 74.
   const bool is_large = kernel.draw_boolean(0.1);
   shape.slot_counts.resize(is_large ? (kernel.draw_boolean(0.05) ? 100 : 13) : kernel.draw_integer(4, 6));
   for (uint32_t& slot_count : shape.slot_counts) slot_count = is_large ? 1 : kernel.draw_integer(1, 3);
-  if (has_storage_faults) shape.stream_replication_factor = kernel.draw_integer(2, 3);
+  if (options.fences_early) shape.timeouts.fence_timeout = kMinimumFenceTimeout;
+  if (options.has_storage_faults) shape.stream_replication_factor = kernel.draw_integer(2, 3);
   return shape;
 }
 
 class Scenario {
  public:
-  Scenario(Kernel& kernel, bool has_storage_faults)
-      : kernel_(kernel), has_storage_faults_(has_storage_faults), job_count_(kernel.draw_integer(2, 5)) {}
+  Scenario(Kernel& kernel, const ScenarioOptions& options)
+      : kernel_(kernel), options_(options), job_count_(kernel.draw_integer(2, 5)) {}
 
   void run_phases() {
     // A coordinator refuses a gang that exceeds the workers that have ever registered.
     kernel_.run_for(kStartPhaseDuration);
-    faults_.emplace(cluster_, clients_[0], jobs_, kFaultPhaseDuration, has_storage_faults_);
+    faults_.emplace(cluster_, clients_[0], jobs_, kFaultPhaseDuration, options_.has_storage_faults);
     for (size_t index = 0; index < job_count_; ++index) {
       kernel_.schedule_action(kernel_.draw_duration(500ms, kFaultPhaseDuration), [this] { add_job(); });
     }
@@ -92,9 +93,9 @@ class Scenario {
   }
 
   Kernel& kernel_;
-  bool has_storage_faults_;
+  ScenarioOptions options_;
   size_t job_count_;
-  SimulatedCluster cluster_{kernel_, draw_cluster_shape(kernel_, has_storage_faults_)};
+  SimulatedCluster cluster_{kernel_, draw_cluster_shape(kernel_, options_)};
   std::array<SimulatedClient, 2> clients_{{{cluster_.world, "first"}, {cluster_.world, "second"}}};
   std::deque<JobWorkload> jobs_;
   std::optional<FaultInjector> faults_;
@@ -104,7 +105,7 @@ class Scenario {
 
 ScenarioResult run_scenario(uint64_t seed, const ScenarioOptions& options) {
   Kernel kernel(seed, options.prints_trace);
-  Scenario(kernel, options.has_storage_faults).run_phases();
+  Scenario(kernel, options).run_phases();
   return {kernel.get_violation(), kernel.get_step_count(), kernel.get_branch_counts()};
 }
 

@@ -87,6 +87,7 @@ void SimulatedCoordinator::load_core(const MetadataSnapshot& snapshot) {
                                    .unix_time_seconds = kernel.get_seconds(),
                                    .replication_factor = world_.shape.replication_factor,
                                    .stream_replication_factor = world_.shape.stream_replication_factor,
+                                   .timeouts = world_.shape.timeouts,
                                    .get_confirmation_age = get_confirmation_age};
   // The server loads on another thread, so this is not a step.
   Result<std::unique_ptr<CoordinatorCore>> core = CoordinatorCore::load(options, snapshot, kernel.get_time());

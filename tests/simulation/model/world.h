@@ -1,6 +1,7 @@
 // The state that all simulated machines share.
 #pragma once
 
+#include "health/timeouts.h"
 #include "metadata/memory_store.h"
 #include "simulation/model/cause_checker.h"
 #include "simulation/model/network.h"
@@ -27,6 +28,7 @@ struct ClusterShape {
   uint32_t stream_replication_factor = 2;
   Duration minimum_task_duration = 5ms;
   Duration maximum_task_duration = 3s;
+  HealthTimeouts timeouts;
 };
 
 /// How many times longer than usual a machine's work takes.

@@ -39,6 +39,9 @@ void GangRetryPolicy::count_failure(const proto::Failure& failure, proto::GangHi
   if (failure.has_suspect_worker_id()) {
     context_.health_service.attribute_failure(failure, reporter_id);
   } else if (context_.membership.is_known(reporter_id)) {
+    // One kill says little about the worker, and its node has retained memory there.
+    if (failure.is_killed() && spec_.max_attempts() == 0 && killed_on_workers_.insert(reporter_id).second)
+      return;
     const bool is_repetition = !avoided_workers_.insert(reporter_id).second;
     if (is_repetition && !has_lacked_space_ && !failure.is_user_failure() && !failure.has_process_index())
       context_.health_service.record_worker_failure(reporter_id, failure.error().message());

@@ -31,6 +31,7 @@ class GangRetryPolicy {
   ErrorCode last_failure_code_ = ErrorCode::kAborted;
   uint32_t failure_count_ = 0;          ///< Since the last checkpoint or failover.
   std::set<WorkerId> avoided_workers_;  ///< A process of the gang has failed on each.
+  std::set<WorkerId> killed_on_workers_;
   std::map<uint32_t, uint32_t> kill_counts_by_rank_;
   bool has_lacked_space_ = false;  ///< Its failures then say nothing about the workers that ran the ranks.
 };

@@ -62,7 +62,7 @@ bool GangStage::is_released() const {
 
 void GangStage::plan_work() {
   if (is_committed_) return;
-  if (!attempts_.has_active_attempt()) batches_.stop_attempt();
+  if (!attempts_.has_active_attempt()) stop_attempt_services();
   batches_.plan_batches();
   if (attempts_.is_awaiting_slots()) return request_loading_slots();
   if (attempts_.has_active_attempt()) return reserve_producer_slots();
@@ -72,6 +72,11 @@ void GangStage::plan_work() {
   }
   inputs_.request_partitions(kAllPartitions);
   request_slots();
+}
+
+void GangStage::stop_attempt_services() {
+  batches_.stop_attempt();
+  spares_.stop_attempt();
 }
 
 void GangStage::handle_fragment_ready() {
@@ -89,7 +94,8 @@ GangRequest GangStage::make_request() const {
           .shrink_severity = proto::WORKER_DEFECT_SLOW_PROCESSOR,
           .rank_resources = get_rank_resources(spec_),
           .shrinks_at_once = spec_.defers_reservation(),
-          .defers_slots = spec_.defers_slots()};
+          .defers_slots = spec_.defers_slots(),
+          .spare_workers = spares_.get_workers()};
 }
 
 void GangStage::request_slots() {
@@ -174,6 +180,7 @@ void GangStage::launch_attempt(const GangPlacement& placement) {
   const AttemptId attempt_id = attempts_.start_attempt(
       placement, inputs_.compute_fingerprint(kAllPartitions).value(), std::exchange(ready_time_, 0));
   health_monitor_.start_attempt(placement.workers);
+  spares_.start_attempt(placement.workers);
   if (attempts_.is_awaiting_slots()) request_plan();
 
   proto::GangData data;
@@ -390,7 +397,7 @@ void GangStage::apply_commit(const proto::CommitGang& commit) {
       replace_straggler(*straggler);
     return;
   }
-  batches_.stop_attempt();
+  stop_attempt_services();
   context_.scheduler.set_producer_slot_count(key_, 0);
   retry_policy_.record_success(attempts_.list_nodes());
   end_time_ = context_.clock.get_unix_time();
@@ -410,6 +417,14 @@ void GangStage::add_commit_counts(proto::EndedJobRecord& record) const {
 
 void GangStage::handle_failed(const proto::GangFailed& failed) {
   if (is_active_attempt({failed.attempt_id()})) fail_attempt(truncate_failure(failed.failure()));
+}
+
+void GangStage::handle_silent_node(AttemptId attempt_id, WorkerId worker_id) {
+  if (!is_active_attempt(attempt_id)) return;
+  fail_attempt(make_worker_failure(
+      worker_id,
+      make_error(ErrorCode::kUnavailable, "worker {} has answered neither the leader nor its peers for {} s",
+                 worker_id, to_seconds(context_.options.timeouts.fence_timeout))));
 }
 
 void GangStage::handle_attempt_lost(AttemptId attempt_id, WorkerId worker_id, const Status& cause) {
@@ -461,7 +476,7 @@ void GangStage::stop_processes(const Status& cause) {
   if (attempts_.has_active_attempt())
     attempts_.fence_attempt(truncate_failure(make_infrastructure_failure(cause)));
   answer_deferred_commit();
-  batches_.stop_attempt();
+  stop_attempt_services();
   health_monitor_.set_reservation_testing(false);
   connection_preparer_.set_enabled(false);
   retry_delay_.cancel();
@@ -499,6 +514,7 @@ Status GangStage::restore_record(const RecordSnapshot& snapshot) {
     output_.set_fragment(0, make_output_manifest());
   } else if (attempts_.has_active_attempt()) {
     health_monitor_.start_attempt(attempts_.list_nodes());
+    spares_.start_attempt(attempts_.list_nodes());
     if (!attempts_.is_awaiting_slots()) batches_.grant_slots();
   }
   return {};

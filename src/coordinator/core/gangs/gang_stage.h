@@ -6,6 +6,7 @@
 #include "coordinator/core/gangs/gang_attempts.h"
 #include "coordinator/core/gangs/gang_health_monitor.h"
 #include "coordinator/core/gangs/gang_retry_policy.h"
+#include "coordinator/core/gangs/gang_spares.h"
 
 namespace lockstep::coordinator {
 
@@ -30,6 +31,12 @@ class GangStage final : public StageController {
   void handle_failed(const proto::GangFailed& failed);
   void handle_stalled(const proto::GangStalled& stalled);
   void handle_released(AttemptId attempt_id, WorkerId worker_id);
+  /// A peer has begun to miss the worker.
+  void handle_suspicion(AttemptId attempt_id, WorkerId worker_id) {
+    if (is_active_attempt(attempt_id)) spares_.handle_suspicion(worker_id);
+  }
+  /// The worker has reached the fence timeout, but is not lost.
+  void handle_silent_node(AttemptId attempt_id, WorkerId worker_id);
   void handle_batch_request(WorkerId worker_id, const proto::RequestBatches& request);
   void handle_commit(WorkerId worker_id, const proto::CommitGang& commit);
 
@@ -68,6 +75,7 @@ class GangStage final : public StageController {
   void add_details(DescriptionOptions options, proto::StageInfo& info) const override;
   std::string describe_retry() const override;
 
+  void stop_attempt_services();
   GangRequest make_request() const;
   void request_slots();
   void request_loading_slots();
@@ -95,6 +103,7 @@ class GangStage final : public StageController {
   BatchFeed batches_{context_, owner_, key_.job_id, inputs_, attempts_.get_history()};
   GangRetryPolicy retry_policy_{context_, key_.job_id, spec_};
   GangHealthMonitor health_monitor_{context_, key_, spec_};
+  GangSpares spares_{context_, owner_, key_, spec_};
   ConnectionPreparer connection_preparer_{context_, key_, inputs_};
   ScheduledCall launch_timeout_{context_.clock};
   ScheduledCall retry_delay_{context_.clock};

@@ -93,6 +93,7 @@ void Membership::accept_worker(WorkerConnection connection, const proto::Registe
   proto::Command command;
   command.mutable_worker_accepted()->set_worker_timeout_seconds(to_seconds(options_.timeouts.worker_timeout));
   command.mutable_worker_accepted()->set_link_timeout_seconds(to_seconds(options_.timeouts.link_timeout));
+  command.mutable_worker_accepted()->set_fence_timeout_seconds(to_seconds(options_.timeouts.fence_timeout));
   command.mutable_worker_accepted()->set_confirmation_age_seconds(
       to_seconds(options_.get_confirmation_age()));
   outbox_.send_command(connection, command);
@@ -102,6 +103,7 @@ void Membership::record_activity(WorkerId worker_id) {
   Worker& worker = workers_.at(worker_id);
   worker.last_activity_time = clock_.get_active_time();
   worker.is_cut_off = false;
+  worker.peer_silence = {};
   last_activity_time_ = worker.last_activity_time;
   health_.record_activity(worker_id, worker.last_activity_time);
   if (worker.state == State::kSuspect) late_activity_time_ = last_activity_time_;
@@ -140,6 +142,10 @@ void Membership::send_witnesses(WorkerId worker_id) {
   if (!workers_.at(worker_id).connection) return;
   std::optional<proto::WitnessList> witnesses = witnesses_.take_update(worker_id);
   if (!witnesses) return;
+  // The only worker that is not lost would be a majority by itself, also after the others have returned.
+  for (auto other = workers_.begin(); witnesses->witnesses().empty() && other != workers_.end(); ++other) {
+    if (other->first != worker_id) *witnesses->add_witnesses() = other->second.record.address();
+  }
   proto::Command command;
   *command.mutable_set_witnesses() = *std::move(witnesses);
   send_command(worker_id, command);
@@ -188,7 +194,7 @@ std::vector<WorkerId> Membership::check_workers() {
     if (worker.state == State::kLost) continue;
     update_draining(worker_id, worker);
     const Duration silence = clock_.get_active_time() - worker.last_activity_time;
-    if (silence >= options_.timeouts.get_suspicion_timeout()) {
+    if (silence >= std::min(options_.timeouts.get_suspicion_timeout(), options_.timeouts.fence_timeout)) {
       set_state(worker_id, worker, State::kSuspect);
       suspects.push_back(worker_id);
     }
@@ -215,13 +221,34 @@ bool Membership::is_leader_isolated() const {
              options_.timeouts.worker_timeout + options_.timeouts.get_suspicion_timeout();
 }
 
+bool Membership::record_peer_silence(WorkerId worker_id, Duration silence) {
+  if (!is_known(worker_id) || is_lost(worker_id)) return false;
+  Duration& longest_silence = workers_.at(worker_id).peer_silence;
+  longest_silence = std::max(longest_silence, silence);
+  return true;
+}
+
+bool Membership::is_missed_by_peer(WorkerId worker_id, Duration timeout) const {
+  return workers_.at(worker_id).peer_silence + kTickTolerance >= timeout;
+}
+
+bool Membership::has_reached_fence_timeout(WorkerId worker_id) const {
+  const Worker& worker = workers_.at(worker_id);
+  const Duration timeout = options_.timeouts.fence_timeout;
+  return is_missed_by_peer(worker_id, timeout) && !may_be_slow(worker) &&
+         clock_.get_active_time() - worker.last_activity_time >= timeout;
+}
+
+bool Membership::may_be_slow(const Worker& worker) const {
+  return clock_.get_active_time() < worker.congestion_end_time ||
+         worker.last_activity_time < correlated_silence_time_;
+}
+
 bool Membership::has_timed_out(const Worker& worker) const {
   const Duration now = clock_.get_active_time();
-  const bool may_be_slow =
-      now < worker.congestion_end_time || worker.last_activity_time < correlated_silence_time_;
   const Duration timeout =
       options_.timeouts.worker_timeout - (worker.is_cut_off ? kCutOffTimeoutReduction : Duration());
-  return now - worker.last_activity_time >= (may_be_slow ? options_.timeouts.link_timeout : timeout);
+  return now - worker.last_activity_time >= (may_be_slow(worker) ? options_.timeouts.link_timeout : timeout);
 }
 
 std::optional<WorkerId> Membership::find_worker(ConnectionId connection_id) const {

@@ -49,6 +49,12 @@ class Membership {
   void publish_health(WorkerId worker_id);
   /// Updates liveness and draining. Returns the workers that have timed out and are not yet marked lost.
   std::vector<WorkerId> check_workers();
+  /// Records a peer's report. Returns false if the worker is unknown or lost.
+  bool record_peer_silence(WorkerId worker_id, Duration silence);
+  /// Whether a peer has reported a silence of `timeout` since this leader last heard the worker.
+  bool is_missed_by_peer(WorkerId worker_id, Duration timeout) const;
+  /// Whether this leader and a peer have missed the worker for the fence timeout, and no delay explains that.
+  bool has_reached_fence_timeout(WorkerId worker_id) const;
   /// Whether an overload or a partition of the leader was likely within the last worker_timeout.
   bool has_recent_correlated_silence() const;
 
@@ -85,11 +91,13 @@ class Membership {
     Duration last_answer_time{};
     double acknowledged_unix_time = 0;  ///< The worker has received the answer that was sent then.
     Duration congestion_end_time{};     ///< Until then, its latest probe shows that it is only slow.
+    Duration peer_silence{};            ///< The longest that a peer has reported since last_activity_time.
     bool is_cut_off = false;  ///< Since its last message, a probe has said that it receives nothing.
     bool is_draining = false;
   };
 
   bool has_link_failed(const proto::LinkReport& link) const;
+  bool may_be_slow(const Worker& worker) const;
   bool has_timed_out(const Worker& worker) const;
   void set_state(WorkerId worker_id, Worker& worker, State state);
   std::vector<WorkerId> list_workers(State state) const;

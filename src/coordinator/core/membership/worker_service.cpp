@@ -10,6 +10,8 @@ namespace {
 
 // Recovery continues while awaited workers report at shorter intervals than this.
 constexpr Duration kRecoveryIdleTimeout = std::chrono::milliseconds(1500);
+// Within this time, a worker that is running has found a new leader.
+constexpr Duration kLeaderDiscoveryDuration = kHeartbeatInterval + kTickTolerance;
 
 Status make_planned_stop_cause(WorkerId worker_id) {
   return make_error(ErrorCode::kUnavailable, "worker {} was stopped on request", worker_id);
@@ -185,6 +187,8 @@ void WorkerService::handle_event(WorkerId worker_id, const proto::WorkerEvent& e
       context_.membership.answer_heartbeat(worker_id, event.heartbeat());
       if (event.heartbeat().has_report())
         context_.health_service.handle_report(worker_id, event.heartbeat().report());
+      for (const auto& [peer_id, seconds] : event.heartbeat().peer_silences())
+        handle_peer_silence({peer_id}, from_seconds(seconds));
       break;
     case proto::WorkerEvent::kGangLaunched:
       if (GangStage* stage = find_gang_stage(event.gang_launched().attempt_id())) {
@@ -308,6 +312,26 @@ void WorkerService::check_workers() {
     handle_worker_lost(worker_id, fmt::format("it sent no heartbeat for at least {} s",
                                               to_seconds(context_.options.timeouts.worker_timeout)));
   }
+  std::erase_if(missed_workers_, [this](WorkerId worker_id) {
+    const Membership& membership = context_.membership;
+    if (membership.is_lost(worker_id) || !membership.is_missed_by_peer(worker_id, kProbeInterval))
+      return true;
+    if (!membership.has_reached_fence_timeout(worker_id)) return false;
+    for (const AttemptId attempt_id : context_.attempts.list_attempts(worker_id)) {
+      if (GangStage* stage = find_gang_stage(attempt_id.value))
+        stage->handle_silent_node(attempt_id, worker_id);
+    }
+    return true;
+  });
+}
+
+void WorkerService::handle_peer_silence(WorkerId worker_id, Duration silence) {
+  if (!context_.membership.record_peer_silence(worker_id, silence) ||
+      !missed_workers_.insert(worker_id).second)
+    return;
+  for (const AttemptId attempt_id : context_.attempts.list_attempts(worker_id)) {
+    if (GangStage* stage = find_gang_stage(attempt_id.value)) stage->handle_suspicion(attempt_id, worker_id);
+  }
 }
 
 void WorkerService::report_log_gaps(WorkerId worker_id) {
@@ -351,9 +375,16 @@ void WorkerService::handle_worker_lost(WorkerId worker_id, std::string_view reas
 bool WorkerService::check_recovery() {
   if (!context_.is_recovering) return false;
   const CoordinatorOptions& options = context_.options;
+  // The silence of such a worker began under the previous leader, so its timeout does not start again.
+  const size_t failed_count = std::ranges::count_if(missed_workers_, [&](WorkerId worker_id) {
+    return awaited_workers_.contains(worker_id) && !context_.membership.is_live(worker_id) &&
+           context_.clock.get_active_time() >= kLeaderDiscoveryDuration &&
+           context_.membership.is_missed_by_peer(worker_id, options.timeouts.worker_timeout);
+  });
+  const size_t awaited_count = awaited_workers_.size() - failed_count;
   Duration deadline = options.maximum_recovery_duration;
   if (last_report_time_) {
-    const Duration minimum = awaited_workers_.size() >= options.correlated_suspect_count
+    const Duration minimum = awaited_count >= options.correlated_suspect_count
                                  ? options.timeouts.link_timeout
                                  : options.minimum_recovery_duration;
     deadline = std::clamp(*last_report_time_ + kRecoveryIdleTimeout, minimum, deadline);
@@ -361,7 +392,7 @@ bool WorkerService::check_recovery() {
   // The others may wait for this leader's CPU. Declaring them lost would restart their work as well.
   if (unregistered_workers_.size() >= options.correlated_suspect_count)
     deadline = std::max(deadline, last_registration_time_ + kRecoveryIdleTimeout);
-  if (!awaited_workers_.empty() && context_.clock.get_active_time() < deadline) return false;
+  if (awaited_count > 0 && context_.clock.get_active_time() < deadline) return false;
   if (size_t item_budget = kStepItemCount; !jobs_.accept_reported_results(item_budget)) return true;
   finish_recovery();
   return false;
