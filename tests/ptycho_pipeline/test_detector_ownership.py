@@ -178,7 +178,7 @@ def test_stop_waits_for_a_series_that_returns_to_the_primary(start_detector, sta
     detector.send_series(1)
     pipeline.wait_for_scans(1)
     with pause_processes([wait_for_gateways(pipeline)[0]["pid"]]):
-        detector.wait_for_open_connections(1)
+        detector.wait_for_takeover()
         detector.send_start(2)
         detector.send_frames(2, range(50))
         pipeline.wait_for_frames(50)

@@ -141,7 +141,7 @@ def test_reconstruct_waits_for_a_delayed_start_message_without_frames(
     primary, _ = wait_for_settled_gateways(cluster, "live")
     with pause_process(primary["pid"]):
         detector.send_start(1)
-        detector.wait_for_open_connections(1)
+        detector.wait_for_takeover()
         detector.send_frames(1, range(100))
         detector.send_end(1)
         assert any("without a start message" in line for line in process.stderr)
@@ -184,7 +184,7 @@ def test_result_is_provisional_while_a_paused_gateway_may_hold_frames(
     detector.send_frames(1, range(40))
     pipeline.wait_for_frames(40)
     with pause_process(pipeline.get_status()["gateways"][0]["pid"]):
-        detector.wait_for_open_connections(1)
+        detector.wait_for_takeover()
         detector.send_frames(1, range(50, 100))
         detector.send_end(1)
         (scan,) = pipeline.wait_for_scans(1)
@@ -273,7 +273,7 @@ def test_replaced_job_waits_for_its_unreachable_gateway(start_beamline):
     cluster, detector, pipeline = start_beamline()
     gateway = pipeline.get_status()["gateways"][0]
     with pause_process(gateway["pid"]), pause_process(cluster.get_node_pid(f"worker-{gateway['worker_id']}")):
-        detector.wait_for_open_connections(1)
+        detector.wait_for_takeover()
         cluster.run("pipeline", "update", pipeline.definition_path)
         wait_until(lambda: not cluster.get_job(pipeline.job_id)["stages"][0]["running_tasks"])
         detector.send_series(1)

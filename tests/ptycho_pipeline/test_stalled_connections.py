@@ -206,7 +206,7 @@ def test_upload_that_is_repeated_after_a_seal_adds_no_duplicate(start_cluster, d
             detector.send_frames(1, range(50, 60))
             wait_until(lambda: is_frame_replicated(59))  # The gateway gets no acknowledgement.
             stack.enter_context(pause_processes([gateway_pid]))
-        detector.wait_for_open_connections(1)
+        detector.wait_for_takeover()
         detector.send_frames(1, range(60, SMALL_FRAME_COUNT))
         detector.send_end(1)
         wait_until(lambda: pipeline.get_status()["scans"][0]["state"] == "stored")

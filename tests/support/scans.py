@@ -2,6 +2,7 @@
 
 import dataclasses
 import json
+import time
 from pathlib import Path
 from socket import create_connection
 
@@ -121,9 +122,25 @@ class ScriptedDetector:
     def wait_for_disconnections(self, connection_count):
         self._consume_events(zmq.EVENT_DISCONNECTED, connection_count)
 
+    def wait_for_takeover(self):
+        """Return once only the standby is connected. Call it right after a failure of the primary.
+
+        The pipeline needs SHORT_HEARTBEAT. A busy host can cause earlier takeovers, or delay this one.
+        """
+        while self._monitor.poll(0):
+            self._receive_event()
+        self._event_counts[zmq.EVENT_DISCONNECTED] = 0
+        # Until then, the standby may still open its further connections.
+        time.sleep(SHORT_HEARTBEAT["heartbeat_timeout"] + 1)
+        self.wait_for_open_connections(1)
+
     def wait_for_open_connections(self, connection_count):
         """Return once a connection has closed and `connection_count` remain. Consumes all events."""
-        while self._event_counts[zmq.EVENT_DISCONNECTED] == 0 or self._open_count != connection_count:
+        while (
+            self._monitor.poll(0)
+            or self._event_counts[zmq.EVENT_DISCONNECTED] == 0
+            or self._open_count != connection_count
+        ):
             self._receive_event()
         self._event_counts = dict.fromkeys(self._event_counts, 0)
         self.drop_closed_connections()

@@ -44,6 +44,9 @@ Report make_scan_entry(const ScanStatus& scan) {
   if (!scan.blocked_reason.empty()) warnings.push_back(scan.blocked_reason);
   if (!scan.result.file_error.empty())
     warnings.push_back(fmt::format("the pipeline retries its result file: {}", scan.result.file_error));
+  if (!scan.archive.error.empty()) warnings.push_back("it is not archived yet: " + scan.archive.error);
+  if (!scan.archive.omission.empty())
+    warnings.push_back("it stays in the cluster, because " + scan.archive.omission);
   Report frame_report = make_frame_report(counts);
   // Until then, the stored frames include an unknown number of duplicates.
   if (!has_result && !scan.is_finished()) frame_report["missing"] = frame_report["duplicate"] = nullptr;
@@ -59,6 +62,7 @@ Report make_scan_entry(const ScanStatus& scan) {
           {"result_file", scan.result.file},
           {"scan_to_file_seconds",
            scan.result.scan_to_file_seconds > 0 ? Report(scan.result.scan_to_file_seconds) : Report()},
+          {"archive_file", scan.is_archived() ? scan.archive.file : ""},
           {"error", scan.error},
           {"warning", fmt::format("{}", fmt::join(warnings, "; "))}};
 }

@@ -62,6 +62,16 @@ Result<PipelineOptions> parse_pipeline(std::string_view text) {
   parser.add_option("--name", options.name)->required();
   parser.add_option("--detector", options.detector_addresses)->required();
   parser.add_option("--output-directory", options.output_directory);
+  const auto refuse_url = [](const std::string& text) {
+    return text.find("://") == std::string::npos ? ""
+                                                 : "expected a directory that the workers mount, not a URL";
+  };
+  parser.get_option("--output-directory")->check(refuse_url);
+  CLI::Option* archive_option =
+      parser.add_option("--archive-directory", options.archive_directory)->check(refuse_url);
+  parser.add_option("--retention-bytes", options.retention_bytes)
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true))
+      ->needs(archive_option);
   parser.add_flag("--reuse-probe", options.reuses_probe);
   parser
       .add_option_function<double>("--retention-days",
@@ -97,8 +107,9 @@ Result<PipelineOptions> read_pipeline_file(const std::filesystem::path& path) {
   LOCKSTEP_RETURN_IF_ERROR(options.status().with_context(path.native()));
   const std::filesystem::path directory = std::filesystem::absolute(path).parent_path();
   UserCode& code = options->reconstruction.user_code;
-  for (auto* entry : {&options->reconstruction.probe_path, &options->reconstruction.mask_path,
-                      &options->output_directory, &code.solver.file_path, &code.filter.file_path}) {
+  for (auto* entry :
+       {&options->reconstruction.probe_path, &options->reconstruction.mask_path, &options->output_directory,
+        &options->archive_directory, &code.solver.file_path, &code.filter.file_path}) {
     if (!entry->empty()) *entry = directory / *entry;
   }
   code.working_directory = directory;

@@ -10,6 +10,7 @@
 #include "ptycho/job/scan_settings.h"
 #include "ptycho/job/scan_submission.h"
 #include "ptycho/pipeline/live_scan.h"
+#include "ptycho/pipeline/scan_archive.h"
 #include "ptycho/pipeline/stored_acquisition.h"
 #include "ptycho/positions/position_source.h"
 #include "ptycho/stages/filter_stage.h"
@@ -178,6 +179,16 @@ Result<ScanResult> reconstruct_stored_scan(const GlobalOptions& global, std::vec
   return result;
 }
 
+/// Returns the archive file of a scan that has left the cluster, and otherwise `name`.
+Result<std::string> replace_archived_scan(const GlobalOptions& global, const std::string& name) {
+  if (global.cluster_file.empty()) return name;
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto client, Client::connect({.cluster_file = global.cluster_file}));
+  if (resolve_scan_name(*client, name).status().code() != ErrorCode::kNotFound) return name;
+  const Result<std::filesystem::path> path = find_archive_file(*client, name);
+  LOCKSTEP_RETURN_IF_ERROR(ignore_not_found(path.status()));
+  return path.ok() ? path->native() : name;
+}
+
 void print_result(const GlobalOptions& global, const std::filesystem::path& path, const ScanResult& result) {
   Report report{{"source", result.scan.source}};
   report.update(make_scan_report(result));
@@ -261,9 +272,12 @@ Status run_reconstruct_command(const GlobalOptions& global, ReconstructOptions o
   LOCKSTEP_RETURN_IF_ERROR(prepare_user_code(options.pipeline.reconstruction.user_code));
   if (options.pipeline.reconstruction.user_code.skips_solver)
     return make_input_error("--solver none applies only to a pipeline, which then stores its scans");
-  const std::string& source = options.sources.front();
+  std::string& source = options.sources.front();
   if (source.find("://") != std::string::npos) return reconstruct_live_scan(global, options);
   std::error_code error;
+  if (options.sources.size() == 1 && !std::filesystem::exists(source, error)) {
+    LOCKSTEP_ASSIGN_OR_RETURN(source, replace_archived_scan(global, source));
+  }
   const bool is_file = std::filesystem::exists(source, error);
   if (is_file && options.sources.size() > 1) {
     return make_input_error("there are {} sources, but only tcp:// addresses or stored scans can be combined",

@@ -219,6 +219,13 @@ struct DescribedScan {
   friend bool operator==(const DescribedScan&, const DescribedScan&) = default;
 };
 
+struct ArchiverRecord {
+  std::string directory;
+  std::string warning;  ///< About one scan whose archive job has failed or makes no progress.
+
+  friend bool operator==(const ArchiverRecord&, const ArchiverRecord&) = default;
+};
+
 struct ControllerRecord {
   JobId job_id;
   uint32_t socket_count = 0;

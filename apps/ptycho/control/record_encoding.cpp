@@ -55,6 +55,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     position_stream_names, claimed_sample_count, position_file_time, is_queued, follows_gateway_failure,
     retry_count, selected_result_file, result, previous_scan_order, previous_frame_count,
     has_outdated_geometry, has_lost_options, has_pending_positions, acquisitions, blocked_reason)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ArchiveStatus, stem, version, file, omission, error)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ArchiverRecord, directory, warning)
 
 namespace {
 
@@ -131,6 +133,10 @@ template std::string encode_control_record(const GatewayReport&);
 template std::string encode_control_record(const ControllerRecord&);
 template std::string encode_control_record(const ScanStatus&);
 template std::string encode_control_record(const DescribedScan&);
+template std::string encode_control_record(const ArchiveStatus&);
+template std::string encode_control_record(const ArchiverRecord&);
+template Result<ArchiveStatus> decode_control_record(std::string_view);
+template Result<ArchiverRecord> decode_control_record(std::string_view);
 template Result<DescribedScan> decode_control_record(std::string_view);
 template Result<GatewayReport> decode_control_record(std::string_view);
 template Result<ControllerRecord> decode_control_record(std::string_view);

@@ -1,4 +1,4 @@
-// The JSON form of a GatewayReport, a ControllerRecord, a ScanStatus or a DescribedScan.
+// The JSON form of the records that a pipeline stores.
 #pragma once
 
 #include "ptycho/control/scan_status.h"

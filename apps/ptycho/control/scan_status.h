@@ -53,6 +53,17 @@ struct ResultSummary {
   friend bool operator==(const ResultSummary&, const ResultSummary&) = default;
 };
 
+/// Stored beside the ScanStatus, by the archiver and its jobs.
+struct ArchiveStatus {
+  std::string stem;      ///< The path of the scan's files, without their version and extension.
+  uint32_t version = 0;  ///< The latest one whose file has been read back.
+  std::string file;      ///< Of that version. Empty if it has no frame.
+  std::string omission;  ///< Why that file lacks stored frames.
+  std::string error;     ///< Why the current version has no file yet.
+
+  friend bool operator==(const ArchiveStatus&, const ArchiveStatus&) = default;
+};
+
 /// Of the live positions of one version.
 enum class PairingState {
   kUndecided,
@@ -125,8 +136,10 @@ struct ScanStatus {
   double creation_time = 0;
   double age_seconds = 0;  ///< As in DatasetInfo.
   bool is_sealed = false;
+  ArchiveStatus archive;
 
   ScanState get_state() const;
+  bool is_archived() const { return archive.version == version; }
   /// Returns whether this version has no running steps.
   bool is_finished() const { return step_state >= StepState::kAwaitingRetry; }
   bool is_pairing_decided() const { return pairing_state != PairingState::kUndecided; }

@@ -1,13 +1,12 @@
 #include "ptycho/job/scan_export.h"
 
 #include <cmath>
-#include <unordered_map>
 
 #include "ptycho/formats/files/file_io.h"
-#include "ptycho/formats/files/scan_writer.h"
+#include "ptycho/formats/files/scan_file_check.h"
 #include "ptycho/formats/input_error.h"
+#include "ptycho/job/frame_copier.h"
 #include "ptycho/job/scan_settings.h"
-#include "ptycho/stages/frame_cropper.h"
 #include "utilities/exclusive_file.h"
 
 namespace lockstep::ptycho {
@@ -32,31 +31,67 @@ void apply_geometry(const ScanGeometry& geometry, ScanMetadata& metadata) {
     metadata.beam_center = center;
 }
 
-/// Passes the first copy of each stored frame to a sink.
-class FrameCopier {
- public:
-  Status copy_frame(ByteSpan record, const FrameSink& add_frame) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const StoredFrame stored, parse_stored_frame(record));
-    // A gateway selects a frame's encoding by its load, so only the pixels of two copies are equal.
-    LOCKSTEP_ASSIGN_OR_RETURN(const FrameView pixels, decompress_frame(stored.frame, pixel_buffer_));
-    const size_t hash = std::hash<std::string_view>()(to_string_view(pixels.bytes));
-    if (const auto copy = hashes_.find(stored.frame_index); copy != hashes_.end()) {
-      if (copy->second == hash) return {};
-      return make_input_error("two different frames have the index {}", stored.frame_index);
-    }
-    LOCKSTEP_ASSIGN_OR_RETURN(const FrameView frame, cropper_.expand_frame(stored));
-    LOCKSTEP_RETURN_IF_ERROR(add_frame(stored.frame_index, frame));
-    hashes_[stored.frame_index] = hash;
-    return {};
-  }
-
-  uint64_t get_frame_count() const { return hashes_.size(); }
-
- private:
-  FrameCropper cropper_;
-  std::vector<std::byte> pixel_buffer_;
-  std::unordered_map<uint64_t, uint64_t> hashes_;  ///< By frame index.
+struct ExportOptions {
+  bool omits_lost_frames = false;
+  bool is_archive = false;
+  std::function<void(uint64_t)> record_progress;  ///< Gets the number of written frames.
 };
+
+Result<ExportSummary> write_frames(Client& client, const std::string& name, const std::string& version,
+                                   const std::filesystem::path& path, const ExportOptions& options) {
+  if (has_content(path))
+    return make_error(ErrorCode::kAlreadyExists, "{} already exists; delete it or choose another path",
+                      path.native());
+  LOCKSTEP_RETURN_IF_ERROR(check_output_path(path));
+  ExportSummary summary;
+  StoredScan::LossHandler handle_loss;
+  if (options.omits_lost_frames) {
+    handle_loss = [&](const Status& loss) {
+      if (summary.warnings.empty())
+        summary.warnings.push_back("the cluster has lost a part of the scan: " + loss.message());
+    };
+  }
+  const StoredScan scan(client, version);
+  LOCKSTEP_ASSIGN_OR_RETURN(const ScanDescription description, scan.read_description(handle_loss));
+  LOCKSTEP_ASSIGN_OR_RETURN(Settings settings, read_own_settings(client, name, description));
+  const ScanMetadata metadata = make_effective_metadata(description, settings);
+  if (metadata.position_axes != AxisMapping{})
+    settings.emplace("position_axes", format_axis_mapping(metadata.position_axes));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto reader, scan.open_frames(handle_loss));
+  FrameCopier copier(options.is_archive);
+  ChunkHashes chunk_hashes;
+  const auto visit_frames = [&](const FrameSink& add_frame) {
+    return copier.copy_frames(*reader, [&](uint64_t frame_index, const FrameView& frame) -> Status {
+      LOCKSTEP_RETURN_IF_ERROR(check_interruption());
+      options.record_progress(copier.get_frame_count());
+      LOCKSTEP_RETURN_IF_ERROR(add_frame(frame_index, frame));
+      if (options.is_archive) chunk_hashes[frame_index] = hash_chunk(frame.bytes);
+      return {};
+    });
+  };
+  std::vector<uint64_t> missing_indices;
+  const auto write_file = [&](const std::filesystem::path& temporary_path) -> Status {
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        missing_indices, write_scan_file(temporary_path, {metadata, description.translations, name, settings,
+                                                          visit_frames, options.is_archive}));
+    if (!options.is_archive) return {};
+    return check_scan_file(temporary_path, chunk_hashes, description.translations,
+                           [&] { options.record_progress(0); });
+  };
+  LOCKSTEP_RETURN_IF_ERROR(create_file_exclusively(path, write_file));
+  summary.frame_count = copier.get_frame_count();
+  summary.missing_count = missing_indices.size();
+  if (!missing_indices.empty()) {
+    summary.warnings.push_back(fmt::format("{} frames are missing; the first missing index is {}",
+                                           missing_indices.size(), missing_indices.front()));
+  }
+  summary.omitted_count = copier.get_omitted_count();
+  if (summary.omitted_count > 0) {
+    summary.warnings.push_back(fmt::format("the file lacks {} stored frames: {}", summary.omitted_count,
+                                           copier.get_first_omission().message()));
+  }
+  return summary;
+}
 
 }  // namespace
 
@@ -82,59 +117,18 @@ ScanMetadata make_effective_metadata(const ScanDescription& description, const S
 Result<ExportSummary> export_stored_frames(Client& client, const std::string& name,
                                            const std::filesystem::path& path, bool omits_lost_frames,
                                            ProgressLine& progress) {
-  if (has_content(path))
-    return make_error(ErrorCode::kAlreadyExists, "{} already exists; delete it or choose another path",
-                      path.native());
-  LOCKSTEP_RETURN_IF_ERROR(check_output_path(path));
-  ExportSummary summary;
-  StoredScan::LossHandler handle_loss;
-  if (omits_lost_frames) {
-    handle_loss = [&](const Status& loss) {
-      if (summary.warnings.empty())
-        summary.warnings.push_back("the cluster has lost a part of the scan: " + loss.message());
-    };
-  }
   LOCKSTEP_ASSIGN_OR_RETURN(const std::string version, StoredScan(client, name).find_latest_version());
-  const StoredScan scan(client, version);
-  LOCKSTEP_ASSIGN_OR_RETURN(const ScanDescription description, scan.read_description(handle_loss));
-  LOCKSTEP_ASSIGN_OR_RETURN(Settings settings, read_own_settings(client, name, description));
-  const ScanMetadata metadata = make_effective_metadata(description, settings);
-  if (metadata.position_axes != AxisMapping{})
-    settings.emplace("position_axes", format_axis_mapping(metadata.position_axes));
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto reader, scan.open_frames(handle_loss));
-  FrameCopier copier;
-  uint64_t omitted_count = 0;
-  Status first_omission;
-  const auto visit_frames = [&](const FrameSink& add_frame) {
-    return reader->visit_records([&](ByteSpan record) -> Status {
-      LOCKSTEP_RETURN_IF_ERROR(check_interruption());
-      progress.show_text(fmt::format("wrote {} frames", copier.get_frame_count()));
-      Status status = copier.copy_frame(record, add_frame);
-      if (status.code() != ErrorCode::kInvalidArgument) return status;
-      // One corrupt frame must not keep all others out of the archive.
-      if (omitted_count++ == 0) first_omission = std::move(status);
-      return {};
-    });
+  const auto show_progress = [&](uint64_t count) {
+    progress.show_text(fmt::format("wrote {} frames", count));
   };
-  std::vector<uint64_t> missing_indices;
-  const auto write_file = [&](const std::filesystem::path& temporary_path) -> Status {
-    LOCKSTEP_ASSIGN_OR_RETURN(
-        missing_indices,
-        write_scan_file(temporary_path, {metadata, description.translations, name, settings, visit_frames}));
-    return {};
-  };
-  LOCKSTEP_RETURN_IF_ERROR(create_file_exclusively(path, write_file));
-  summary.frame_count = copier.get_frame_count();
-  summary.missing_count = missing_indices.size();
-  if (!missing_indices.empty()) {
-    summary.warnings.push_back(fmt::format("{} frames are missing; the first missing index is {}",
-                                           missing_indices.size(), missing_indices.front()));
-  }
-  if (omitted_count > 0) {
-    summary.warnings.push_back(
-        fmt::format("the file lacks {} stored frames: {}", omitted_count, first_omission.message()));
-  }
-  return summary;
+  return write_frames(client, name, version, path, {omits_lost_frames, false, show_progress});
+}
+
+Result<ExportSummary> archive_stored_frames(Client& client, const std::string& name,
+                                            const std::string& version, const std::filesystem::path& path,
+                                            const std::function<void()>& record_progress) {
+  return write_frames(client, name, version, path,
+                      {.is_archive = true, .record_progress = [&](uint64_t) { record_progress(); }});
 }
 
 }  // namespace lockstep::ptycho

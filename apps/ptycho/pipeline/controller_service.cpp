@@ -2,6 +2,7 @@
 
 #include "ptycho/control/controller.h"
 #include "ptycho/control/options_periods.h"
+#include "ptycho/pipeline/archiver.h"
 #include "ptycho/pipeline/scan_operations.h"
 #include "ptycho/pipeline/scan_retention.h"
 #include "ptycho/pipeline/services.h"
@@ -16,6 +17,9 @@ namespace {
 constexpr Duration kWatchTimeout = std::chrono::milliseconds(200);
 constexpr Duration kSaveRetryDelay = std::chrono::seconds(5);
 constexpr Duration kMaximumRetentionInterval = std::chrono::hours(1);
+constexpr Duration kSizeRetentionInterval = std::chrono::seconds(2);
+/// A pass lists all scans, so it takes at most a tenth of the time.
+constexpr int kRetentionIdleFactor = 10;
 
 /// A relative path names a file that was uploaded with the job.
 PipelineOptions resolve_paths(PipelineOptions options) {
@@ -78,6 +82,7 @@ class ControllerDriver : public std::enable_shared_from_this<ControllerDriver> {
 
   Status run_until_stopped(Task& task) {
     if (!options_.stops_after_first_scan) start_saving_options();
+    if (!options_.archive_directory.empty()) start_archiver();
     Status status = watch_gateways(task);
     const std::lock_guard lock(mutex_);
     has_ended_ = true;
@@ -87,7 +92,7 @@ class ControllerDriver : public std::enable_shared_from_this<ControllerDriver> {
  private:
   Status watch_gateways(Task& task) {
     PipelineStore store(*client_, options_.name);
-    while (true) {
+    for (std::optional<uint64_t> stop_pass_number;;) {
       const uint64_t acknowledged_save_number = acknowledged_save_number_;
       // If the cluster is unreachable from here, the coordinator starts a controller elsewhere.
       LOCKSTEP_ASSIGN_OR_RETURN(const PipelineState state, store.wait_for_state(kWatchTimeout));
@@ -100,7 +105,11 @@ class ControllerDriver : public std::enable_shared_from_this<ControllerDriver> {
       // The watch may also be behind the latest save.
       if (state.controller.save_number < acknowledged_save_number)
         LOCKSTEP_RETURN_IF_ERROR(exit_if_record_is_rolled_back());
-      if (state.controller.has_stopped) return {};
+      if (state.controller.has_stopped) {
+        if (!stop_pass_number) stop_pass_number = archiver_pass_number_;
+        // The pass that was running at the stop may have missed the last scan.
+        if (options_.archive_directory.empty() || idle_pass_number_ > *stop_pass_number) return {};
+      }
       task.report_progress(make_progress(state));
       start_retention_if_due();
       // A failure moves the controller to another worker. The job of a single scan tolerates only a few.
@@ -164,14 +173,32 @@ class ControllerDriver : public std::enable_shared_from_this<ControllerDriver> {
     }).detach();
   }
 
+  void start_archiver() {
+    std::thread([driver = shared_from_this()] {
+      for (Archiver archiver(*driver->client_, driver->options_); !driver->has_ended_;) {
+        const uint64_t pass_number = ++driver->archiver_pass_number_;
+        const Result<bool> is_idle = archiver.advance_jobs();
+        // A stop must not wait for an error that may last, and the next start continues the archive.
+        if (!is_idle.ok() || *is_idle) driver->idle_pass_number_ = pass_number;
+        if (is_idle.ok()) continue;
+        fmt::print(stderr, "cannot archive scans: {}\n", is_idle.status().message());
+        std::this_thread::sleep_for(kSaveRetryDelay);
+      }
+    }).detach();
+  }
+
   void start_retention_if_due() {
-    if (!options_.retention || Clock::now() < next_retention_time_.load()) return;
+    if (!(options_.retention || options_.retention_bytes) || Clock::now() < next_retention_time_.load())
+      return;
     next_retention_time_ = TimePoint::max();
-    std::thread([driver = shared_from_this(),
-                 interval = std::min(*options_.retention / 10, kMaximumRetentionInterval)] {
+    Duration interval = options_.retention_bytes ? kSizeRetentionInterval : kMaximumRetentionInterval;
+    if (options_.retention) interval = std::min(interval, *options_.retention / 10);
+    std::thread([driver = shared_from_this(), interval] {
+      const TimePoint start_time = Clock::now();
       const Status status = delete_expired_scans(*driver->client_, driver->options_);
       if (!status.ok()) fmt::print(stderr, "cannot delete expired scans: {}\n", status.message());
-      driver->next_retention_time_ = Clock::now() + interval;
+      driver->next_retention_time_ =
+          Clock::now() + std::max(interval, kRetentionIdleFactor * (Clock::now() - start_time));
     }).detach();
   }
 
@@ -183,9 +210,11 @@ class ControllerDriver : public std::enable_shared_from_this<ControllerDriver> {
   std::atomic<TimePoint> next_retention_time_;
   std::atomic<uint64_t> last_save_number_;
   std::atomic<uint64_t> acknowledged_save_number_;
-  std::mutex mutex_;  ///< Guards the next two.
+  std::atomic<uint64_t> archiver_pass_number_ = 0;
+  std::atomic<uint64_t> idle_pass_number_ = 0;  ///< Of the latest pass that left nothing to wait for.
+  std::mutex mutex_;                            ///< Guards the next two.
   Controller controller_;
-  bool has_ended_ = false;
+  std::atomic<bool> has_ended_ = false;
 };
 
 /// An earlier pipeline of this name may have left unused positions without a record.

@@ -13,8 +13,9 @@ void visit_fields(Options& options, const Visitor& visitor) {
           options.socket_index, options.retention, options.positions, stream.x_channel, stream.y_channel,
           stream.metres_per_unit, stream.samples_per_frame, options.reuses_probe,
           options.concurrent_scan_count, options.stops_after_first_scan, options.output_directory,
-          reconstruction.parameters, reconstruction.labels, reconstruction.probe_path,
-          reconstruction.mask_path, reconstruction.solver_program, reconstruction.settings);
+          options.archive_directory, options.retention_bytes, reconstruction.parameters,
+          reconstruction.labels, reconstruction.probe_path, reconstruction.mask_path,
+          reconstruction.solver_program, reconstruction.settings);
   auto& code = reconstruction.user_code;
   visitor(code.solver.file_path, code.solver.name, code.filter.file_path, code.filter.name, code.interpreter,
           code.module_directories, code.solver_command, code.working_directory, code.solver_environment,

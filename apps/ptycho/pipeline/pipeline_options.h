@@ -42,8 +42,10 @@ struct PipelineOptions {
   /// machines for a further gang, and otherwise delays every image (journal/decisions/consecutive-scans.md).
   uint32_t concurrent_scan_count = 1;
   bool stops_after_first_scan = false;
-  std::filesystem::path output_directory;  ///< On the workers. If it is empty, no file is written.
-  std::optional<Duration> retention;       ///< If it is empty, no scan is ever deleted.
+  std::filesystem::path output_directory;   ///< On the workers. If it is empty, no file is written.
+  std::filesystem::path archive_directory;  ///< On the workers. If it is empty, no scan is archived.
+  std::optional<Duration> retention;        ///< Older scans are deleted.
+  std::optional<uint64_t> retention_bytes;  ///< The oldest archived scans beyond this size are deleted.
   uint64_t options_digest = 0;  ///< Equal for jobs with the same settings and files. The submission sets it.
 
   uint32_t get_socket_count() const { return static_cast<uint32_t>(detector_addresses.size()); }

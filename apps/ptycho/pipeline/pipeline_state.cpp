@@ -8,6 +8,8 @@ namespace {
 constexpr char kCommandName[] = "command";
 constexpr std::string_view kControllerPrefix = "controller-";
 constexpr std::string_view kGatewayPrefix = "gateway-";
+constexpr char kArchiverName[] = "archiver";
+constexpr char kArchiveKey[] = "archive/1";
 constexpr char kRecordKey[] = "record/1";
 constexpr char kFirstStatusKey[] = "status/1";
 constexpr std::string_view kStatusKeyPrefix = "status/2/";
@@ -38,6 +40,9 @@ Result<ScanStatus> convert_to_scan_status(Client& client, const DatasetInfo& str
   }
   LOCKSTEP_RETURN_IF_ERROR(status.status().with_context("the status of " + stream.name));
   status->name = stream.name;
+  if (const auto archive = stream.attributes.find(kArchiveKey); archive != stream.attributes.end()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(status->archive, decode_control_record<ArchiveStatus>(archive->second));
+  }
   if (status->start_time == 0) status->start_time = stream.creation_time;
   copy_stream_fields(stream, *status);
   if (status->version == 1) return status;
@@ -46,6 +51,8 @@ Result<ScanStatus> convert_to_scan_status(Client& client, const DatasetInfo& str
   if (version.ok()) copy_stream_fields(*version, *status);
   return status;
 }
+
+}  // namespace
 
 Result<std::vector<ScanStatus>> convert_to_scan_statuses(Client& client, const std::string& pipeline_name,
                                                          std::span<const DatasetInfo> datasets) {
@@ -61,8 +68,6 @@ Result<std::vector<ScanStatus>> convert_to_scan_statuses(Client& client, const s
   });
   return scans;
 }
-
-}  // namespace
 
 Status PipelineState::check_messages() const {
   uint64_t message_count = 0;
@@ -100,6 +105,7 @@ std::vector<std::string> PipelineState::list_warnings() const {
       warnings.push_back(fmt::format("{}: {}", subject, warning));
   }
   if (!controller.warning.empty()) warnings.push_back(controller.warning);
+  if (!archiver.warning.empty()) warnings.push_back(archiver.warning);
   return warnings;
 }
 
@@ -119,6 +125,8 @@ Status PipelineStore::merge_dataset(const DatasetInfo& dataset, PipelineState& s
   if (name == kCommandName) {
     state.is_stopping = dataset.is_sealed;
     state.job_id = std::max(state.job_id, JobId{parse_hexadecimal(text)});
+  } else if (name == kArchiverName) {
+    LOCKSTEP_ASSIGN_OR_RETURN(state.archiver, decode_control_record<ArchiverRecord>(text));
   } else if (name.starts_with(kGatewayPrefix)) {
     const GatewayId id = parse_hexadecimal(name.substr(kGatewayPrefix.size()));
     LOCKSTEP_ASSIGN_OR_RETURN(state.gateways[id], decode_control_record<GatewayReport>(text));
@@ -209,6 +217,10 @@ Status PipelineStore::save_report(GatewayId gateway_id, const GatewayReport& rep
   return create_or_replace_record(*client_, get_gateway_name(gateway_id), encode_control_record(report));
 }
 
+Status PipelineStore::save_archiver_record(const ArchiverRecord& record) const {
+  return create_or_replace_record(*client_, prefix_ + kArchiverName, encode_control_record(record));
+}
+
 Status PipelineStore::delete_report(GatewayId gateway_id) const {
   return ignore_not_found(client_->delete_dataset(get_gateway_name(gateway_id)));
 }
@@ -231,6 +243,10 @@ Status write_scan_status(Client& client, const ScanStatus& status, uint64_t cont
   return client.set_stream_attribute(status.name,
                                      fmt::format("{}{:016x}", kStatusKeyPrefix, controller_epoch),
                                      encode_control_record(status));
+}
+
+Status write_archive_status(Client& client, const std::string& scan_name, const ArchiveStatus& archive) {
+  return client.set_stream_attribute(scan_name, kArchiveKey, encode_control_record(archive));
 }
 
 Result<std::vector<ScanStatus>> list_scans(Client& client, const std::string& pipeline_name,

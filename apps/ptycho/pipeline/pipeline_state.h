@@ -13,6 +13,7 @@ struct PipelineState {
   uint64_t controller_epoch = 0;  ///< Of the controller that started last.
   ControllerRecord controller;
   GatewayReports gateways;
+  ArchiverRecord archiver;
 
   /// Returns kInvalidArgument if a gateway has discarded a message.
   Status check_messages() const;
@@ -48,6 +49,7 @@ class PipelineStore {
   /// Returns kAborted if the stored record precedes `acknowledged_save_number`, or changes during the call.
   Status save_record(uint64_t epoch, const ControllerRecord& record, uint64_t acknowledged_save_number) const;
   Status save_report(GatewayId gateway_id, const GatewayReport& report) const;
+  Status save_archiver_record(const ArchiverRecord& record) const;
   Status delete_report(GatewayId gateway_id) const;
   /// Deletes everything but the scans and positions. The pipeline's job must have ended.
   Status delete_state() const;
@@ -70,6 +72,10 @@ std::string get_series_index_prefix(std::string_view pipeline_name);
 Result<ScanStatus> read_scan_status(Client& client, const std::string& scan_name);
 /// Readers use the status with the highest `controller_epoch`.
 Status write_scan_status(Client& client, const ScanStatus& status, uint64_t controller_epoch);
+Status write_archive_status(Client& client, const std::string& scan_name, const ArchiveStatus& archive);
+/// Returns the scans among `datasets`, oldest first.
+Result<std::vector<ScanStatus>> convert_to_scan_statuses(Client& client, const std::string& pipeline_name,
+                                                         std::span<const DatasetInfo> datasets);
 /// Lists the scans whose name begins with "`pipeline_name`/`series_prefix`", oldest first.
 Result<std::vector<ScanStatus>> list_scans(Client& client, const std::string& pipeline_name,
                                            std::string_view series_prefix = {});

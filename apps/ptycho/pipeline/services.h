@@ -3,6 +3,7 @@
 
 #include "lockstep/program.h"
 #include "lockstep/stage_context.h"
+#include "ptycho/pipeline/scan_archive.h"
 
 namespace lockstep::ptycho {
 
@@ -21,7 +22,9 @@ Status run_controller(Task& task);
 
 /// Returns the functions that a program must serve if it starts a pipeline.
 inline FunctionRegistry make_service_registry() {
-  return {.task_functions = {{kGatewayFunctionName, run_gateway}, {kControllerFunctionName, run_controller}}};
+  return {.task_functions = {{kGatewayFunctionName, run_gateway},
+                             {kControllerFunctionName, run_controller},
+                             {kArchiveFunctionName, run_archive}}};
 }
 
 }  // namespace lockstep::ptycho

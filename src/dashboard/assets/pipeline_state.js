@@ -74,6 +74,7 @@ export async function loadPipelineState(pipelineName) {
     .filter(({name, attributes}) => name.startsWith(`${pipelineName}/control/${kind}`) && "record/1" in attributes)
     .map(({name, attributes}) => [name, attributes["record/1"]]);
   const controller = JSON.parse(listRecords("controller-").at(-1)?.[1] ?? "{}");
+  const archiver = JSON.parse(listRecords("archiver")[0]?.[1] ?? "{}");
   const jobId = Math.max(parseInt(listRecords("command")[0]?.[1] ?? "0", 16), controller["job_id.value"] ?? 0);
   if (jobId === 0) return null;
   const job = await findJob(jobId);
@@ -86,7 +87,7 @@ export async function loadPipelineState(pipelineName) {
   return {
     state: isRunning ? (controller.is_stopping ? "stopping" : "running") : "stopped",
     errors: errors.filter(Boolean),
-    warnings: [...gateways.flatMap((gateway) => gateway.warnings), controller.warning].filter(Boolean),
+    warnings: [...gateways.flatMap((gateway) => gateway.warnings), controller.warning, archiver.warning].filter(Boolean),
     gateways: isRunning ? gateways.map((gateway) => gateway.label).filter(Boolean) : [],
   };
 }

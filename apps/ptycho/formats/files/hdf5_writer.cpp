@@ -85,12 +85,23 @@ void Hdf5Writer::set_list_attribute(const std::string& path, const char* name,
   write_attribute(path, name, {texts.size()}, texts.data());
 }
 
-Hdf5Handle Hdf5Writer::create_frame_dataset(const std::string& path, FrameShape shape, PixelType type) {
-  // Every HDF5 reader has the deflate filter, unlike bitshuffle-LZ4.
+Hdf5Handle Hdf5Writer::create_frame_dataset(const std::string& path, FrameShape shape, PixelType type,
+                                            bool uses_bitshuffle) {
   const Hdf5Handle properties(H5Pcreate(H5P_DATASET_CREATE));
   const hsize_t chunk_shape[] = {1, shape.height, shape.width};
   check_result(H5Pset_chunk(properties.get(), std::size(chunk_shape), chunk_shape));
-  check_result(H5Pset_deflate(properties.get(), /*level=*/1));
+  if (uses_bitshuffle) {
+    // The filter's version, the element size, the default block size and LZ4. If its plugin is installed,
+    // that inserts the first three itself.
+    constexpr H5Z_filter_t kBitshuffleFilter = 32008;
+    const std::array<unsigned, 5> values{0, 4, static_cast<unsigned>(get_pixel_size_bytes(type)), 0, 2};
+    const auto given = std::span(values).subspan(H5Zfilter_avail(kBitshuffleFilter) > 0 ? 3 : 0);
+    check_result(
+        H5Pset_filter(properties.get(), kBitshuffleFilter, H5Z_FLAG_OPTIONAL, given.size(), given.data()));
+  } else {
+    // Every HDF5 reader has the deflate filter, unlike bitshuffle-LZ4.
+    check_result(H5Pset_deflate(properties.get(), /*level=*/1));
+  }
   const hsize_t initial_shape[] = {0, shape.height, shape.width};
   const hsize_t maximum_shape[] = {H5S_UNLIMITED, shape.height, shape.width};
   const Hdf5Handle space(H5Screate_simple(std::size(initial_shape), initial_shape, maximum_shape));
@@ -104,13 +115,18 @@ void Hdf5Writer::set_frame_count(const Hdf5Handle& dataset, uint64_t frame_count
   check_result(H5Dset_extent(dataset.get(), sizes));
 }
 
-void Hdf5Writer::write_frame(const Hdf5Handle& dataset, uint64_t frame_index, const FrameView& raw_frame) {
+void Hdf5Writer::write_frame(const Hdf5Handle& dataset, uint64_t frame_index, const FrameView& frame) {
   const hsize_t start[] = {frame_index, 0, 0};
-  const std::vector<hsize_t> shape = {1, raw_frame.shape.height, raw_frame.shape.width};
+  if (frame.encoding == FrameEncoding::kBitshuffleLz4) {
+    check_result(
+        H5Dwrite_chunk(dataset.get(), H5P_DEFAULT, 0, start, frame.bytes.size(), frame.bytes.data()));
+    return;
+  }
+  const std::vector<hsize_t> shape = {1, frame.shape.height, frame.shape.width};
   const Hdf5Handle file_space(check_result(H5Dget_space(dataset.get())));
   check_result(H5Sselect_hyperslab(file_space.get(), H5S_SELECT_SET, start, nullptr, shape.data(), nullptr));
-  check_result(H5Dwrite(dataset.get(), make_hdf5_pixel_type(raw_frame.pixel_type).get(),
-                        make_dataspace(shape).get(), file_space.get(), H5P_DEFAULT, raw_frame.bytes.data()));
+  check_result(H5Dwrite(dataset.get(), make_hdf5_pixel_type(frame.pixel_type).get(),
+                        make_dataspace(shape).get(), file_space.get(), H5P_DEFAULT, frame.bytes.data()));
 }
 
 void Hdf5Writer::close_dataset(Hdf5Handle dataset) { check_result(H5Dclose(dataset.release())); }

@@ -54,9 +54,11 @@ class Hdf5Writer {
   void set_list_attribute(const std::string& path, const char* name, const std::vector<const char*>& texts);
 
   /// Creates a compressed dataset of (0, height, width) for write_frame.
-  Hdf5Handle create_frame_dataset(const std::string& path, FrameShape shape, PixelType type);
+  Hdf5Handle create_frame_dataset(const std::string& path, FrameShape shape, PixelType type,
+                                  bool uses_bitshuffle);
   void set_frame_count(const Hdf5Handle& dataset, uint64_t frame_count, FrameShape shape);
-  void write_frame(const Hdf5Handle& dataset, uint64_t frame_index, const FrameView& raw_frame);
+  /// `frame` is kBitshuffleLz4 for a dataset with that filter, and otherwise raw.
+  void write_frame(const Hdf5Handle& dataset, uint64_t frame_index, const FrameView& frame);
   /// Unlike the destructor, records an error in writing the buffered data.
   void close_dataset(Hdf5Handle dataset);
 

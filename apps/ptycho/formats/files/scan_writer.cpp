@@ -96,14 +96,17 @@ Result<std::vector<bool>> write_frames(const ScanFileContent& content, const std
         frame.pixel_type != pixel_type.value_or(frame.pixel_type))
       return make_input_error("the index, shape or pixel type of frame {} does not fit the scan",
                               frame_index);
-    LOCKSTEP_ASSIGN_OR_RETURN(const FrameView raw_frame, decompress_frame(frame, buffer));
+    LOCKSTEP_ASSIGN_OR_RETURN(const FrameView written_frame, content.has_bitshuffle_chunks
+                                                                 ? Result<FrameView>(frame)
+                                                                 : decompress_frame(frame, buffer));
     if (!pixel_type || frame_index >= is_written.size()) {
       if (!pixel_type)
-        dataset = writer.create_frame_dataset(path, shape, pixel_type.emplace(frame.pixel_type));
+        dataset = writer.create_frame_dataset(path, shape, pixel_type.emplace(frame.pixel_type),
+                                              content.has_bitshuffle_chunks);
       is_written.resize(std::max(is_written.size(), frame_index + 1));
       writer.set_frame_count(dataset, is_written.size(), shape);
     }
-    writer.write_frame(dataset, frame_index, raw_frame);
+    writer.write_frame(dataset, frame_index, written_frame);
     is_written[frame_index] = true;
     return writer.get_status();
   }));

@@ -22,6 +22,8 @@ struct ScanFileContent {
   Settings settings;                      ///< Of the pipeline that reconstructed it.
   /// Passes each recorded frame once, in any order. The file lists the other frames as missing.
   std::function<Status(const FrameSink&)> visit_frames;
+  /// The frames have the encoding kBitshuffleLz4, and become the file's chunks. Otherwise it uses deflate.
+  bool has_bitshuffle_chunks = false;
 };
 
 /// Atomically replaces the file at `path`. Returns the indices of the missing frames.
