@@ -31,8 +31,21 @@ struct ClusterView {
       false;  ///< It is shutting down, and every live worker has a gateway that leaves.
 };
 
+/// What a gateway knows in memory about its spools and its report.
+class SpoolIndex {
+ public:
+  virtual ~SpoolIndex() = default;
+
+  /// Returns whether a series that began by `time` may still get messages. Requires a view.
+  virtual bool is_series_in_progress(double time) = 0;
+  /// Returns a report that has only the socket's index and the state of the spools. Requires a view.
+  virtual GatewayReport describe_spools() = 0;
+  /// Returns whether the latest report is published and has GatewayReport::is_capturing.
+  virtual bool is_capture_announced() const = 0;
+};
+
 /// Works in threads of its own, which retry through any outage. Only the destructor can block.
-class GatewayLink {
+class GatewayLink final : public SpoolIndex {
  public:
   /// The references must stay valid.
   GatewayLink(const PipelineOptions& options, Spool& frame_spool, Spool& position_spool,
@@ -41,12 +54,9 @@ class GatewayLink {
   void set_local_state(LocalGatewayState state);
   /// Returns null until a coordinator has answered.
   std::shared_ptr<const ClusterView> get_view() const;
-  /// Returns whether a series that began by `time` may still get messages. Requires a view.
-  bool is_series_in_progress(double time);
-  /// Returns a report that has only the socket's index and the state of the spools. Requires a view.
-  GatewayReport describe_spools();
-  /// Returns whether the latest report is published and has GatewayReport::is_capturing.
-  bool is_capture_announced() const { return is_capture_announced_; }
+  bool is_series_in_progress(double time) override;
+  GatewayReport describe_spools() override;
+  bool is_capture_announced() const override { return is_capture_announced_; }
   /// Returns whether the spools are empty and a report has said so, after GatewayReport::has_stopped was set.
   bool has_stopped() const { return has_stopped_; }
 
