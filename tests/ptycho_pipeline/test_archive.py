@@ -42,7 +42,8 @@ def test_scan_is_deleted_only_after_its_archive_and_is_reconstructed_by_name(
     assert read_image(result_path) == expected_image
 
     detector.send_series(1)
-    wait_until(lambda: len(list(tmp_path.glob("archive/*/*.nxs"))) == 2 and not pipeline.get_status()["scans"])
+    wait_until(lambda: len(list(tmp_path.glob("archive/*/*.nxs"))) == 2)
+    wait_until(lambda: not pipeline.get_status()["scans"])
     error = pipeline.cluster.run("reconstruct", f"{pipeline.name}/1", *arguments, check=False).stderr
     assert "1-test.nxs" in error and "1-test.2.nxs" in error
 
