@@ -1,5 +1,7 @@
 #include "ptycho/solver/rounds/gradient_pass.h"
 
+#include <numeric>
+
 namespace lockstep::ptycho {
 namespace {
 
@@ -8,9 +10,6 @@ namespace {
 constexpr Duration kPollInterval = std::chrono::microseconds(300);
 /// Fewer interior frames hide less time than their second merge costs.
 constexpr int64_t kMinimumInteriorFrameCount = 32;
-/// An idle node with less than this fraction of its own frames measures its speed with that many. A node
-/// that mostly sleeps would seem faster than it is.
-constexpr double kMeasuredFrameFraction = 0.25;
 
 void merge_indices(std::vector<uint32_t>& indices, std::span<const uint32_t> others) {
   const auto middle = indices.insert(indices.end(), others.begin(), others.end());
@@ -60,11 +59,7 @@ void GradientPass::start_round(const RoundPlan& plan) {
   if (plan.computes_weights) sums_->start_array_sum({SumKind::kWeights, round_}, state_->object_weights);
 
   std::vector<uint32_t> frame_indices = queue_->start_round(round_, now);
-  const auto measured_count = static_cast<size_t>(
-      std::ceil(kMeasuredFrameFraction * static_cast<double>(state_->frames.positions.size())));
-  remaining_measurement_count_ = (measured_count - std::min(measured_count, frame_indices.size()) +
-                                  jobs_->get_team().get_rank_count() - 1) /
-                                 jobs_->get_team().get_rank_count();
+  needs_measurement_ = frame_indices.empty() && !state_->frames.positions.empty();
   measurement_pass_ = {++*pass_count_,
                        round_,
                        plan.pass.view_index,
@@ -89,23 +84,28 @@ Result<PassWork> GradientPass::finish_frames() {
   const RoundPlan& plan = get_plan(round_);
   for (;;) {
     LOCKSTEP_ASSIGN_OR_RETURN(const Interruption interruption, process_own_frames());
-    std::vector<uint32_t> frame_indices = stop_own_frames();
-    if (interruption == Interruption::kEarlierRound) {
-      jobs_->merge_terms(plan.pass);
-      LOCKSTEP_RETURN_IF_ERROR(process_received_frames());
-    }
+    std::vector<uint32_t> frame_indices = cancel_own_frames();
     merge_indices(frame_indices, std::exchange(queued_frames_, {}));
-    if (interruption == Interruption::kLate) {
-      const size_t old_count = frame_indices.size();
-      queue_->hand_off_items(frame_indices, interior_frames_.size(), Clock::now());
-      handoff_count_ += old_count - frame_indices.size();
-      LOCKSTEP_RETURN_IF_ERROR(sums_->poll());
-    }
-    if (!frame_indices.empty()) {
+    if (interruption == Interruption::kEarlierRound) {
+      stop_own_frames();
+      LOCKSTEP_RETURN_IF_ERROR(process_received_frames());
       start_own_frames(std::move(frame_indices));
       continue;
     }
-    jobs_->merge_terms(plan.pass);
+    if (interruption == Interruption::kLate) {
+      const size_t old_count = frame_indices.size();
+      queue_->hand_off_items(frame_indices, interior_frames_.size() + jobs_->count_unfinished_frames(),
+                             Clock::now());
+      handoff_count_ += old_count - frame_indices.size();
+    }
+    if (!frame_indices.empty()) {
+      job_frames_ = std::move(frame_indices);
+      jobs_->continue_frames(job_frames_);
+      continue;
+    }
+    // A handoff must not wait for a rank that has lost its CPU.
+    if (interruption == Interruption::kLate) LOCKSTEP_RETURN_IF_ERROR(sums_->poll());
+    stop_own_frames();
     if (interior_frames_.empty()) break;
     send_terms(plan, std::exchange(computed_frames_, {}));
     start_own_frames(std::exchange(interior_frames_, {}));
@@ -139,16 +139,20 @@ Result<GradientPass::Interruption> GradientPass::process_own_frames() {
   }
 }
 
-std::vector<uint32_t> GradientPass::stop_own_frames() {
-  std::vector<uint32_t> remaining_frames = jobs_->stop_frames();
+std::vector<uint32_t> GradientPass::cancel_own_frames() {
+  std::vector<uint32_t> remaining_frames = jobs_->cancel_frames();
   std::vector<uint32_t> frame_indices;
   std::ranges::set_difference(job_frames_, remaining_frames, std::back_inserter(frame_indices));
   merge_indices(computed_frames_, frame_indices);
-  const FrameTotals totals = jobs_->take_frame_totals();
+  return remaining_frames;
+}
+
+void GradientPass::stop_own_frames() {
+  const FrameTotals totals = jobs_->stop_frames();
   own_totals_.frame_count += totals.frame_count;
   own_totals_.duration += totals.duration;
   record_totals(round_, totals);
-  return remaining_frames;
+  if (totals.frame_count > 0) jobs_->merge_terms(get_plan(round_).pass);
 }
 
 void GradientPass::record_totals(uint32_t round, const FrameTotals& totals) {
@@ -163,8 +167,7 @@ Result<FrameTotals> GradientPass::process_frames(const FramePass& pass,
   const TimelineSpan span(*communicator_, "frames");
   jobs_->start_frames(pass, frame_indices);
   while (jobs_->process_frames(Clock::now() + kPollInterval)) LOCKSTEP_RETURN_IF_ERROR(sums_->poll());
-  jobs_->stop_frames();
-  return jobs_->take_frame_totals();
+  return jobs_->stop_frames();
 }
 
 Status GradientPass::process_received_frames() {
@@ -214,7 +217,8 @@ Status GradientPass::wait_until(const std::function<bool()>& is_done, Duration& 
     }
     const TimePoint start_time = Clock::now();
     queue_->announce_idle(start_time);
-    LOCKSTEP_RETURN_IF_ERROR(measure_speed() ? sums_->poll() : sums_->wait_for_event());
+    LOCKSTEP_RETURN_IF_ERROR(std::exchange(needs_measurement_, false) ? measure_speed(is_done)
+                                                                      : sums_->wait_for_event());
     const Duration duration = Clock::now() - start_time;
     idle_duration_ += duration;
     total_wait += duration;
@@ -222,20 +226,28 @@ Status GradientPass::wait_until(const std::function<bool()>& is_done, Duration& 
   return {};
 }
 
-bool GradientPass::measure_speed() {
-  if (remaining_measurement_count_ == 0) return false;
-  const auto frame_index = static_cast<uint32_t>(measured_frame_count_++ % state_->frames.positions.size());
-  queue_->record_items(1, jobs_->time_frame(measurement_pass_, frame_index));
-  --remaining_measurement_count_;
-  if (frame_index + 1 < state_->frames.positions.size()) return true;
-  // Otherwise these sums would overflow.
+Status GradientPass::measure_speed(const std::function<bool()>& is_done) {
+  // All ranks compute for as long as in a round, because a starved machine runs one thread or a short burst
+  // at full speed.
+  const TimelineSpan span(*communicator_, "measure speed");
+  std::vector<uint32_t> frame_indices(state_->frames.positions.size());
+  std::iota(frame_indices.begin(), frame_indices.end(), 0);
+  jobs_->start_frames(measurement_pass_, frame_indices);
+  while (jobs_->process_frames(Clock::now() + kPollInterval)) {
+    LOCKSTEP_RETURN_IF_ERROR(sums_->poll());
+    if (is_done() || queue_->get_received_round()) break;
+  }
+  jobs_->cancel_frames();
+  const FrameTotals totals = jobs_->stop_frames();
+  queue_->record_items(totals.frame_count, totals.duration);
+  jobs_->merge_terms(measurement_pass_);
   const ObjectRegion& region = state_->region;
   for (const Rectangle& patch : region.patches) {
     int32_t* terms = region.get_view(jobs_->get_object_terms(measurement_pass_), patch).data;
     for (int64_t row = 0; row < 2 * patch.row_count; ++row)
       std::fill_n(terms + row * region.stride, patch.column_count, 0);
   }
-  return true;
+  return {};
 }
 
 void GradientPass::start_weight_sum(SumKey key, WeightVersion version, uint32_t view_index) {
@@ -245,7 +257,7 @@ void GradientPass::start_weight_sum(SumKey key, WeightVersion version, uint32_t 
 }
 
 Result<int64_t> GradientPass::compute_error(FramePass pass) {
-  remaining_measurement_count_ = 0;
+  needs_measurement_ = false;
   pass.number = ++*pass_count_;
   pass.options.computes_object_gradient = pass.options.computes_probe_gradient = false;
   LOCKSTEP_ASSIGN_OR_RETURN(const FrameTotals totals, process_frames(pass, queue_->get_assigned_items()));

@@ -56,8 +56,10 @@ class GradientPass {
   void find_interior_frames();
   void start_own_frames(std::vector<uint32_t> frame_indices);
   Result<Interruption> process_own_frames();
-  /// Returns the frames that were not computed.
-  std::vector<uint32_t> stop_own_frames();
+  /// Returns the frames that no rank has claimed. The others count as computed.
+  std::vector<uint32_t> cancel_own_frames();
+  /// Waits for the other ranks, and merges their terms.
+  void stop_own_frames();
   Status process_received_frames();
   /// Computes all `frame_indices`, and polls between them.
   Result<FrameTotals> process_frames(const FramePass& pass, std::span<const uint32_t> frame_indices);
@@ -65,8 +67,8 @@ class GradientPass {
   /// Sends all that `plan` needs from these computed and merged frames.
   void send_terms(const RoundPlan& plan, std::span<const uint32_t> frame_indices);
   void send_deferred_terms();
-  /// Computes a frame only to measure this node's speed. Returns false if it has measured enough.
-  bool measure_speed();
+  /// Computes frames only to measure this node's speed, until `is_done` or until it is handed some.
+  Status measure_speed(const std::function<bool()>& is_done);
 
   Communicator* communicator_;
   const NodeState* state_;
@@ -90,9 +92,8 @@ class GradientPass {
   /// The round of `computed_frames_`, if their terms are sent while the other ranks start the next round.
   std::optional<uint32_t> deferred_round_;
   FramePass measurement_pass_;
-  size_t remaining_measurement_count_ = 0;
+  bool needs_measurement_ = false;
 
-  size_t measured_frame_count_ = 0;
   Duration unreported_frame_duration_{};
   size_t handoff_count_ = 0;
 };

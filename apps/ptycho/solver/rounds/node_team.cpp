@@ -63,13 +63,12 @@ void NodeTeam::finish_item() {
   if (--counters_->unfinished_item_count.value == 0) counters_->unfinished_item_count.wake_ranks();
 }
 
-void NodeTeam::start_job(size_t item_count) {
-  LOCKSTEP_CHECK(count_unfinished_items() == 0);
-  if (item_count == 0) return;
-  counters_->unfinished_item_count.value = static_cast<uint32_t>(item_count);
+void NodeTeam::add_items(IndexRange items) {
+  if (items.size() == 0) return;
+  counters_->unfinished_item_count.value += static_cast<uint32_t>(items.size());
   for (size_t index = 0; index < parts_.size(); ++index) {
-    const IndexRange part = get_equal_part(item_count, index, parts_.size());
-    parts_[index].range = part.end << 32 | part.begin;
+    const IndexRange part = get_equal_part(items.size(), index, parts_.size());
+    parts_[index].range = (items.begin + part.end) << 32 | (items.begin + part.begin);
   }
   ++counters_->event_count.value;
   counters_->event_count.wake_ranks();

@@ -17,14 +17,15 @@ class NodeTeam {
   bool is_member() const { return local_rank_ < parts_.size(); }
 
   /// Returns an item of the current job, which this rank must then finish. A rank begins with its own equal
-  /// part of the items, and sees what the first rank wrote before start_job.
+  /// part of the items, and sees what the first rank wrote before add_items.
   std::optional<size_t> claim_item();
   void finish_item();
 
   // The methods of the first rank.
 
-  /// All items of the previous job must be finished or cancelled.
-  void start_job(size_t item_count);
+  /// Adds items to the current job, whose earlier ones must be claimed or cancelled. It is a new job if they
+  /// are also finished.
+  void add_items(IndexRange items);
   /// Cancels the items that no rank has claimed, and returns them in ascending order.
   std::vector<size_t> cancel_items();
   size_t count_unfinished_items() const;
@@ -33,7 +34,7 @@ class NodeTeam {
   /// Makes the current or next wait_for_job of each other rank return false, once.
   void dismiss_helpers();
 
-  /// For the other ranks. Returns true when a job has started since its previous call.
+  /// For the other ranks. Returns true when items were added since its previous call.
   bool wait_for_job();
 
  private:

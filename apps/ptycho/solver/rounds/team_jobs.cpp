@@ -46,7 +46,7 @@ Result<TeamJobs> TeamJobs::create(Communicator& communicator, std::span<const No
   jobs.accumulators_.resize(jobs.team_.get_rank_count() - 1);
   NodeArrayAllocator allocator;
   allocator.add_value(jobs.slot_);
-  allocator.add_array(jobs.frame_indices_, state.frames.get_held_positions().size());
+  allocator.add_array(jobs.frame_indices_, 2 * state.frames.get_held_positions().size());
   allocator.add_array(jobs.totals_, jobs.team_.get_rank_count());
   for (Accumulator& accumulator : jobs.accumulators_) {
     allocator.add_array(accumulator.changed_tiles,
@@ -73,14 +73,16 @@ void TeamJobs::dismiss_helpers() {
 }
 
 void TeamJobs::start_job(const Job& job, size_t item_count, std::span<const uint32_t> frame_indices) {
+  LOCKSTEP_CHECK(team_.count_unfinished_items() == 0);
   *slot_ = {job, frame_indices.size()};
   std::ranges::copy(frame_indices, frame_indices_.begin());
-  team_.start_job(item_count);
+  team_.add_items({0, item_count});
 }
 
 bool TeamJobs::process_next_item() {
   const std::optional<size_t> index = team_.claim_item();
-  set_in_frames(index && std::holds_alternative<FrameJob>(slot_->job));
+  const FrameJob* frame_job = index ? std::get_if<FrameJob>(&slot_->job) : nullptr;
+  set_in_frames(frame_job && frame_job->pass.terms != TermArray::kDiscarded);
   if (!index) return false;
   std::visit([&](const auto& job) { process_item(job, *index); }, slot_->job);
   team_.finish_item();
@@ -114,10 +116,13 @@ void TeamJobs::set_in_frames(bool is_in_frames) {
 }
 
 void TeamJobs::start_frames(const FramePass& pass, std::span<const uint32_t> frame_indices) {
+  job_start_time_ = Clock::now();
   start_job(FrameJob{pass}, frame_indices.size(), frame_indices);
 }
 
 bool TeamJobs::process_frames(TimePoint deadline) {
+  // Without other ranks, the job starts only now.
+  if (totals_.size() == 1 && totals_[0].frame_count == 0) job_start_time_ = Clock::now();
   while (process_next_item()) {
     if (Clock::now() < deadline) continue;
     set_in_frames(false);
@@ -126,24 +131,27 @@ bool TeamJobs::process_frames(TimePoint deadline) {
   return false;
 }
 
-std::vector<uint32_t> TeamJobs::stop_frames() {
+std::vector<uint32_t> TeamJobs::cancel_frames() {
   std::vector<uint32_t> frame_indices;
   for (const size_t index : team_.cancel_items()) frame_indices.push_back(frame_indices_[index]);
-  wait_for_items();
   return frame_indices;
+}
+
+void TeamJobs::continue_frames(std::span<const uint32_t> frame_indices) {
+  if (slot_->frame_count + frame_indices.size() > frame_indices_.size()) {
+    wait_for_items();
+    slot_->frame_count = 0;
+  }
+  const IndexRange items{slot_->frame_count, slot_->frame_count + frame_indices.size()};
+  std::ranges::copy(frame_indices, frame_indices_.subspan(items.begin).begin());
+  slot_->frame_count = items.end;
+  team_.add_items(items);
 }
 
 FrameProcessor& TeamJobs::get_processor(const FramePass& pass) {
   auto& [processor, pass_number] = processors_[pass.view_index];
   if (std::exchange(pass_number, pass.number) != pass.number) processor.begin_pass(pass.options);
   return processor;
-}
-
-Duration TeamJobs::time_frame(const FramePass& pass, uint32_t frame_index) {
-  FrameProcessor& processor = get_processor(pass);
-  const TimePoint start_time = Clock::now();
-  processor.process_frame(frame_index, get_object_terms(pass), {});
-  return (Clock::now() - start_time) / team_.get_rank_count();
 }
 
 void TeamJobs::process_item(const FrameJob& job, size_t index) {
@@ -155,7 +163,6 @@ void TeamJobs::process_item(const FrameJob& job, size_t index) {
     set_in_frames(true);
   }
   FrameProcessor& processor = get_processor(job.pass);
-  const TimePoint start_time = Clock::now();
   float error = 0;
   if (local_rank_ == 0) {
     error = processor.process_frame(frame_index, get_object_terms(job.pass),
@@ -166,24 +173,27 @@ void TeamJobs::process_item(const FrameJob& job, size_t index) {
     error = processor.process_frame(frame_index, accumulator.object_sums, accumulator.probe_sums);
   }
   RankTotals& totals = totals_[local_rank_];
-  totals.nanoseconds += count_nanoseconds(Clock::now() - start_time);
+  totals.end_nanoseconds = count_nanoseconds(Clock::now().time_since_epoch());
   totals.error += quantize_error(error / state.frames.scan.mean_frame_intensity);
   ++totals.frame_count;
 }
 
 FrameTotals TeamJobs::get_frame_totals() const {
   FrameTotals sums;
+  TimePoint end_time = count_unfinished_frames() > 0 ? Clock::now() : job_start_time_;
   for (const RankTotals& totals : totals_) {
     sums.frame_count += totals.frame_count;
-    sums.duration += std::chrono::nanoseconds(totals.nanoseconds) / std::ssize(totals_);
     sums.error += totals.error;
+    end_time = std::max(end_time, TimePoint(std::chrono::nanoseconds(totals.end_nanoseconds)));
   }
+  if (sums.frame_count > 0) sums.duration = end_time - job_start_time_;
   return sums;
 }
 
-FrameTotals TeamJobs::take_frame_totals() {
+FrameTotals TeamJobs::stop_frames() {
+  wait_for_items();
   const FrameTotals sums = get_frame_totals();
-  for (RankTotals& totals : totals_) totals.frame_count = totals.nanoseconds = totals.error = 0;
+  for (RankTotals& totals : totals_) totals.frame_count = totals.error = 0;
   return sums;
 }
 

@@ -28,11 +28,13 @@ struct ObjectUpdate {
   float sum_scale = 0;
 };
 
-/// Sums over the frames that the team has computed.
+/// Sums over the frames of one job.
 struct FrameTotals {
   size_t frame_count = 0;
-  Duration duration{};  ///< The wall time in the frames, divided by the team's ranks.
-  int64_t error = 0;    ///< A sum of results of quantize_error.
+  /// From the start of the job to the end of its last frame. Unlike the time inside the frames, it shows a
+  /// machine that runs only some of its ranks at once.
+  Duration duration{};
+  int64_t error = 0;  ///< A sum of results of quantize_error.
 };
 
 /// The node's first rank calls every method but serve_jobs. It adds to the node's terms, which it then sends
@@ -55,14 +57,14 @@ class TeamJobs {
   /// Computes frames until `deadline`, but at least one. Returns false once all are claimed.
   bool process_frames(TimePoint deadline);
   size_t count_unfinished_frames() const { return team_.count_unfinished_items(); }
-  /// Waits for the frames that ranks have claimed, and returns the others in their order.
-  std::vector<uint32_t> stop_frames();
-  /// Computes one frame on this rank alone, outside a job. It is not part of any total.
-  Duration time_frame(const FramePass& pass, uint32_t frame_index);
-
-  /// Since the previous take_frame_totals.
+  /// Returns the frames that no rank has claimed, in their order. It waits for no rank.
+  std::vector<uint32_t> cancel_frames();
+  /// Follows cancel_frames, and adds frames to the same job.
+  void continue_frames(std::span<const uint32_t> frame_indices);
+  /// Of the job so far.
   FrameTotals get_frame_totals() const;
-  FrameTotals take_frame_totals();
+  /// Follows cancel_frames, or the claim of all frames. Waits for those that other ranks are computing.
+  FrameTotals stop_frames();
   /// Returns the CPU time of all ranks' frames since the previous call.
   Duration take_frame_cpu_time();
 
@@ -107,7 +109,7 @@ class TeamJobs {
     size_t frame_count = 0;  ///< Of `frame_indices_`.
   };
   struct alignas(64) RankTotals {
-    std::atomic<int64_t> frame_count, nanoseconds, error, cpu_nanoseconds;
+    std::atomic<int64_t> frame_count, end_nanoseconds, error, cpu_nanoseconds;
   };
   struct Accumulator {
     std::span<bool> changed_tiles;  ///< Row-major, over the region's bounds.
@@ -150,10 +152,12 @@ class TeamJobs {
   Rectangle node_tiles_;                   ///< The region's bounds, in tiles.
   std::vector<ViewProcessor> processors_;  ///< Only on the team's ranks.
   std::function<void()> poll_;
+  TimePoint job_start_time_;
   /// The wall time and the thread's CPU time at the start of the current run of frames.
   std::optional<std::pair<TimePoint, Duration>> frame_start_times_;
 
   JobSlot* slot_ = nullptr;
+  /// Only appended to while items are unfinished, because a rank reads its frame after its claim.
   std::span<uint32_t> frame_indices_;
   std::span<RankTotals> totals_;
   std::vector<Accumulator> accumulators_;  ///< From local rank 1.
