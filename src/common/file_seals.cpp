@@ -20,13 +20,16 @@ Status seal_mapped_file(int descriptor) { return add_seals(descriptor, kSizeSeal
 
 Status seal_unmapped_file(int descriptor) { return add_seals(descriptor, kSizeSeals | kFutureWriteSeal); }
 
+std::optional<uint64_t> find_file_size(int descriptor) {
+  struct stat file_status {};
+  return fstat(descriptor, &file_status) == 0 ? std::optional<uint64_t>(file_status.st_size) : std::nullopt;
+}
+
 std::optional<uint64_t> find_sealed_size(int descriptor) {
   const int seals = fcntl(descriptor, F_GET_SEALS);
-  struct stat file_status {};
-  if (seals < 0 || (seals & kSizeSeals) != kSizeSeals || (seals & (F_SEAL_WRITE | kFutureWriteSeal)) == 0 ||
-      fstat(descriptor, &file_status) != 0)
-    return std::nullopt;
-  return file_status.st_size;
+  const bool is_sealed =
+      seals >= 0 && (seals & kSizeSeals) == kSizeSeals && (seals & (F_SEAL_WRITE | kFutureWriteSeal)) != 0;
+  return is_sealed ? find_file_size(descriptor) : std::nullopt;
 }
 
 }  // namespace lockstep

@@ -1,7 +1,8 @@
 #include "runtime/checkpoint_file.h"
 
+#include <unistd.h>
+
 #include "common/checksum.h"
-#include "common/file_seals.h"
 #include "common/memory_mapping.h"
 
 namespace lockstep {
@@ -40,8 +41,8 @@ void CheckpointFile::finish_section(uint64_t key) {
 Result<FileDescriptor> CheckpointFile::finish_file() {
   LOCKSTEP_RETURN_IF_ERROR(flush_buffer());
   write_.set_is_checkpoint(true);
-  // Without the seal, the worker only stores the file.
-  if (file_.is_valid()) static_cast<void>(seal_unmapped_file(file_.get()));
+  if (file_.is_valid() && ftruncate(file_.get(), static_cast<off_t>(size_bytes_)) != 0)
+    return make_errno_error("resize the checkpoint's memory file");
   return std::move(file_);
 }
 
@@ -50,6 +51,9 @@ Status CheckpointFile::write_bytes(ByteSpan bytes) {
   if (!file_.is_valid()) {
     LOCKSTEP_ASSIGN_OR_RETURN(file_, create_memory_file("lockstep-checkpoint"));
   }
+  if (size_bytes_ == 0 && lseek(file_.get(), 0, SEEK_SET) != 0)
+    return make_errno_error("rewind the checkpoint's memory file");
+  size_bytes_ += bytes.size();
   return write_all(file_.get(), bytes);
 }
 

@@ -79,13 +79,17 @@ Status CheckpointWriter::vote_as_idle_rank(const OperationRecord& checkpoint) {
 Status CheckpointWriter::send_sections(const CheckpointState& state) {
   LOCKSTEP_RETURN_IF_ERROR(output_.finish_header());
   annotation_ = output_.make_annotation();
-  CheckpointFile content;
+  if (!free_files_.empty()) {
+    next_file_ = std::move(free_files_.back());
+    free_files_.pop_back();
+  }
+  CheckpointFile content(std::move(next_file_));
   LOCKSTEP_RETURN_IF_ERROR(copy_sections(state, content));
-  LOCKSTEP_ASSIGN_OR_RETURN(const FileDescriptor file, content.finish_file());
-  if (!file.is_valid()) return {};
+  LOCKSTEP_ASSIGN_OR_RETURN(next_file_, content.finish_file());
+  if (content.get_write().sections().empty()) return {};
   proto::ProcessMessage message;
   *message.mutable_write() = std::move(content.get_write());
-  const int descriptor = file.get();
+  const int descriptor = next_file_.get();
   return channel_.send_message(std::move(message), {&descriptor, 1});
 }
 
@@ -96,15 +100,17 @@ Status CheckpointWriter::request_commit(proto::Checkpoint request) {
   proto::ProcessMessage message;
   *message.mutable_checkpoint() = std::move(request);
   LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t request_id, channel_.send_request(std::move(message)));
-  pending_request_ids_.push_back(request_id);
+  pending_commits_.push_back({request_id, std::move(next_file_)});
   return {};
 }
 
 Status CheckpointWriter::wait_for_commits(size_t pending_count) {
-  while (pending_request_ids_.size() > pending_count) {
-    const uint64_t request_id = pending_request_ids_.front();
-    pending_request_ids_.pop_front();
-    LOCKSTEP_RETURN_IF_ERROR(channel_.wait_for_reply(request_id).status());
+  while (pending_commits_.size() > pending_count) {
+    PendingCommit commit = std::move(pending_commits_.front());
+    pending_commits_.pop_front();
+    LOCKSTEP_RETURN_IF_ERROR(channel_.wait_for_reply(commit.request_id).status());
+    if (acknowledged_file_.is_valid()) free_files_.push_back(std::move(acknowledged_file_));
+    acknowledged_file_ = std::move(commit.file);
   }
   return {};
 }

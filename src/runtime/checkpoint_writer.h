@@ -41,6 +41,11 @@ class CheckpointWriter {
     friend bool operator==(const Layout&, const Layout&) = default;
   };
 
+  struct PendingCommit {
+    uint64_t request_id = 0;
+    FileDescriptor file;
+  };
+
   /// Returns when at most `pending_count` checkpoints are unacknowledged.
   Status wait_for_commits(size_t pending_count);
   /// `request` has the round, the hash and the keys of the state.
@@ -54,7 +59,10 @@ class CheckpointWriter {
   WorkerChannel& channel_;
   RuntimeCommunicator& communicator_;
   CheckpointedOutput& output_;
-  std::deque<uint64_t> pending_request_ids_;
+  FileDescriptor next_file_;  // From send_sections until request_commit.
+  std::deque<PendingCommit> pending_commits_;
+  FileDescriptor acknowledged_file_;  // The worker retains it until the next acknowledgement.
+  std::vector<FileDescriptor> free_files_;
   uint64_t last_round_;
   std::string annotation_;  // Of the latest checkpoint.
   Layout layout_;

@@ -13,8 +13,9 @@ STATE_SIZE_BYTES = 1_000_000
 
 
 def wait_for_checkpoint(cluster, job, attempt_number):
-    """Return the ranks of the attempt, which saves the round with its number."""
-    wait_until(lambda: get_gang_stage(cluster.get_job(job.job_id))["acknowledged_round"] == attempt_number)
+    """Return the ranks of the attempt, which saves 4 rounds."""
+    last_round = 4 * attempt_number
+    wait_until(lambda: get_gang_stage(cluster.get_job(job.job_id))["acknowledged_round"] == last_round)
     return cluster.wait_for_running_attempt(job.job_id, attempt_number)["ranks"]
 
 

@@ -44,14 +44,15 @@ Result<int64_t> load_buffer(Gang& gang, BufferScope scope, int64_t seed) {
 }
 
 /// Writes the attempts that filled a rank's and a node's buffer. The parameter is the number of attempts that
-/// wait to be aborted, each after one checkpoint and with the next state in its buffer.
+/// wait to be aborted, each after 4 checkpoints and with the next state in its buffer.
 Status reuse_memory(Gang& gang) {
   LOCKSTEP_ASSIGN_OR_RETURN(const int64_t rank_attempt, load_buffer(gang, BufferScope::kRank, gang.rank()));
   LOCKSTEP_ASSIGN_OR_RETURN(const int64_t node_attempt, load_buffer(gang, BufferScope::kNode, 7));
   // Only a gang with a fixed rank count has rank state.
   const bool has_rank_state = gang.input_count() == 1;
   const auto make_state = [&](uint64_t round) {
-    return std::string(has_rank_state ? kStateSizeBytes : 0, static_cast<char>(16 * round + gang.rank()));
+    return std::string(has_rank_state ? kStateSizeBytes + round % 3 * 5000 : 0,
+                       static_cast<char>(16 * round + gang.rank()));
   };
   const uint64_t restored_round = gang.restored_round();
   if (restored_round > 0) {
@@ -60,8 +61,8 @@ Status reuse_memory(Gang& gang) {
   }
   if (gang.attempt_number() > parse_number(gang.parameters()))
     return write_numbers(gang, rank_attempt, node_attempt);
-  // The second checkpoint lacks the vote of rank 0, so it is never acknowledged.
-  for (uint64_t round = restored_round + 1; round <= restored_round + (gang.rank() == 0 ? 1 : 2); ++round)
+  // The last checkpoint lacks the vote of rank 0, so it is never acknowledged.
+  for (uint64_t round = restored_round + 1; round <= restored_round + (gang.rank() == 0 ? 4 : 5); ++round)
     LOCKSTEP_RETURN_IF_ERROR(gang.save_checkpoint(round, {.rank_state = to_bytes(make_state(round))}));
   pause();
   return {};

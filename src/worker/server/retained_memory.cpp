@@ -37,6 +37,7 @@ RetainedMemory::Lease::Lease(RetainedMemory& memory, JobId job_id, uint32_t stag
 RetainedMemory::Lease::~Lease() {
   std::list<Stage>& stages = memory_.stages_;
   memory_.requested_bytes_ -= requested_bytes_;
+  stage_->files.seal_checkpoints();
   if (--stage_->lease_count > 0) return;
   if (stage_->is_finished || stage_->files.get_total_usage().file_count == 0) {
     stages.erase(stage_);
@@ -47,7 +48,8 @@ RetainedMemory::Lease::~Lease() {
 }
 
 RetainedFile RetainedMemory::Lease::adopt_file(RetainedFile::Kind kind, FileDescriptor file) const {
-  const std::optional<uint64_t> size_bytes = find_sealed_size(file.get());
+  const std::optional<uint64_t> size_bytes =
+      kind == RetainedFile::Kind::kCheckpoint ? find_file_size(file.get()) : find_sealed_size(file.get());
   if (!size_bytes) return {};
   const auto close_file = [&options = memory_.options_,
                            size_bytes = *size_bytes](FileDescriptor* descriptor) {

@@ -29,9 +29,10 @@ class RetainedMemory {
     ~Lease();
 
     StageMemory& get_files() { return stage_->files; }
-    /// Returns null unless `file` is sealed. Sets `size_bytes`.
+    /// Sets `size_bytes`. The result has no file unless `file` is sealed or holds a checkpoint, which the end
+    /// of the lease seals.
     RetainedFile adopt_file(RetainedFile::Kind kind, FileDescriptor file) const;
-    /// Keeps `file` if it is sealed and fits, possibly instead of the files of stages without an attempt.
+    /// Keeps a result of adopt_file if it fits, possibly instead of the files of stages without an attempt.
     void offer_file(RetainedFile file);
     /// The stage needs no further attempt, so its files end with this lease.
     void finish_stage() { stage_->is_finished = true; }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/file_seals.h"
+
 namespace lockstep {
 
 void StageMemory::add_file(RetainedFile file) {
@@ -31,6 +33,15 @@ void StageMemory::remove_other_blocks(RetainedFile::Kind kind, const std::set<Bl
   for (auto next = files_.begin(); next != files_.end();) {
     const auto file = next++;
     if (file->kind == kind && std::ranges::none_of(file->sections, is_needed)) remove_file(file);
+  }
+}
+
+void StageMemory::seal_checkpoints() {
+  for (auto next = files_.begin(); next != files_.end();) {
+    const auto file = next++;
+    if (file->kind != RetainedFile::Kind::kCheckpoint) continue;
+    if (!seal_unmapped_file(file->file->get()).ok() || find_file_size(file->file->get()) != file->size_bytes)
+      remove_file(file);
   }
 }
 

@@ -80,6 +80,8 @@ class StageMemory {
 
   /// Removes the files of `kind` that have no section of one of `blocks`.
   void remove_other_blocks(RetainedFile::Kind kind, const std::set<BlockIdentity>& blocks);
+  /// Removes the checkpoint files that cannot be sealed.
+  void seal_checkpoints();
   void remove_buffer(const std::string& key);
 
   MemoryUsage get_usage(RetainedFile::Kind kind) const;

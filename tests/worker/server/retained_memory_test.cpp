@@ -142,13 +142,21 @@ TEST_F(RetainedMemoryTest, KeepsTheAcknowledgedAndThePendingCheckpoint) {
   for (const uint64_t block_id : {2, 3}) EXPECT_EQ(has_block(*attempt, block_id), block_id == 2);
 }
 
-TEST_F(RetainedMemoryTest, RefusesAFileThatAProcessCanChange) {
+TEST_F(RetainedMemoryTest, RefusesABufferThatAProcessCanChange) {
   const auto attempt = start_attempt();
   FileDescriptor file = create_memory_file("test", 10).value();
   const auto mapping = MemoryMapping::map_file(file.get(), MemoryMapping::Access::kReadWrite);
   EXPECT_FALSE(seal_mapped_file(file.get()).ok());
-  store_checkpoint(*attempt, 1, std::move(file));
-  EXPECT_FALSE(has_block(*attempt, 1));
+  EXPECT_EQ(attempt->get_lease().adopt_file(RetainedFile::Kind::kBuffer, std::move(file)).file, nullptr);
+}
+
+TEST_F(RetainedMemoryTest, SealsACheckpointWhenItsAttemptEnds) {
+  auto attempt = start_attempt();
+  const FileDescriptor rank_file = create_memory_file("test", 10).value();
+  store_checkpoint(*attempt, 1, rank_file.duplicate().value());
+  attempt.reset();
+  EXPECT_FALSE(write_all(rank_file.get(), to_bytes("a")).ok());
+  EXPECT_TRUE(has_block(*start_attempt(), 1));
 }
 
 TEST_F(RetainedMemoryTest, DropsTheOldestIdleStageAndThoseOfEndedJobs) {
