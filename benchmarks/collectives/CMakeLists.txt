@@ -20,7 +20,7 @@ add_executable(measure_limits measure_limits.cpp)
 target_link_libraries(measure_limits PRIVATE lockstep_client lockstep_net lockstep_runtime
                                              nlohmann_json::nlohmann_json)
 
-foreach(name counted_sums replay_shared_work round_exchange)
+foreach(name counted_sums round_exchange)
   add_executable(${name} ${name}.cpp)
   target_link_libraries(${name} PRIVATE lockstep_thread_gang)
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)

@@ -10,3 +10,6 @@ if(OPEN_MPI_FOUND)
   target_compile_definitions(solver_mpi_benchmark PRIVATE OMPI_SKIP_MPICXX)
   target_link_libraries(solver_mpi_benchmark PRIVATE lockstep_ptycho_solver_support PkgConfig::OPEN_MPI)
 endif()
+
+add_executable(replay_shared_work replay_shared_work.cpp)
+target_link_libraries(replay_shared_work PRIVATE lockstep_ptycho_solver_support lockstep_thread_gang)

@@ -58,6 +58,8 @@ class WorkBalancer {
     double item_deviation_seconds = 0;
     double overhead_seconds = 0;
     double link_seconds = 0;
+    double latest_item_seconds = 0;
+    double minimum_item_seconds = 0;   ///< Limits how fast a slow node's estimate recovers.
     uint32_t missed_report_count = 0;  ///< In a row, as a follower.
 
     double get_expected_item_seconds() const;

@@ -98,8 +98,6 @@ class WorkQueue {
   struct HeldItem {
     uint32_t id = 0;
     uint32_t group_index = 0;
-    /// The round after the latest one in which another node handed it over. It is not handed on.
-    uint64_t received_end_round = 0;
   };
   /// What another holder of this node's groups last told it.
   struct Peer {

@@ -81,8 +81,49 @@ TEST(WorkBalancerTest, SpreadsAllItemsOfASlowNodeBeyondItsNeighboursAndReturnsTh
   EXPECT_EQ(times[14], 0);
   EXPECT_LT(std::ranges::max(times), 1.08 * 4 * kGroupSize);
   costs[14] = 1;
-  EXPECT_GT(balance_nodes(balancer, costs, 16)[14], 0.85 * 4 * kGroupSize);
+  EXPECT_EQ(balance_nodes(balancer, costs, 16)[14], 0) << "a starved machine seems fast without work";
+  EXPECT_GT(balance_nodes(balancer, costs, 64)[14], 0.85 * 4 * kGroupSize);
   EXPECT_EQ(balancer.get_roles()[14], NodeRole::kRelay);
+}
+
+TEST(WorkBalancerTest, ReturnsItemsSoonAfterOneSlowReport) {
+  WorkBalancer balancer(make_torus_groups(), kNodeCount);
+  std::vector<double> costs(kNodeCount, 1);
+  balance_nodes(balancer, costs, 2);
+  costs[14] = 10;
+  EXPECT_EQ(balance_nodes(balancer, costs, 1)[14], 0);
+  costs[14] = 1;
+  EXPECT_GT(balance_nodes(balancer, costs, 16)[14], 0.85 * 4 * kGroupSize);
+}
+
+TEST(WorkBalancerTest, TakesAllWorkFromThreeSlowHoldersOfOneGroup) {
+  WorkBalancer balancer(make_torus_groups(), kNodeCount);
+  std::vector<double> costs(kNodeCount, 1);
+  costs[14] = costs[15] = costs[20] = 4;
+  EXPECT_LT(std::ranges::max(balance_nodes(balancer, costs, 6)), 1.25 * 4 * kGroupSize);
+  EXPECT_EQ(std::ranges::count(balancer.get_roles(), NodeRole::kFollower), 3);
+}
+
+TEST(WorkQueueTest, HandsNoItemToAnIdleLeafThatIsSlowerThanTheLateNode) {
+  const std::vector<WorkGroup> groups{{100, 2, {0, 1}}, {100, 2, {1, 0}}};
+  std::vector<uint32_t> item_ids(200);
+  std::iota(item_ids.begin(), item_ids.end(), 0);
+  for (const float leaf_item_seconds : {0.003F, 0.0F}) {
+    std::array queues{WorkQueue(groups, 2, 0, item_ids), WorkQueue(groups, 2, 1, item_ids)};
+    const TimePoint now = TimePoint() + 1h;
+    std::vector<uint32_t> items;
+    for (const size_t node : {1, 0}) {
+      queues[node].apply_reports(std::array<SpeedReport, 2>{{{0.001F}, {leaf_item_seconds}}});
+      queues[node].record_items(1, 1ms);
+      items = queues[node].start_round(0, now);
+    }
+    queues[1].announce_idle(now);
+    for (const NodeMessage& message : queues[1].take_messages())
+      EXPECT_OK(queues[0].handle_message({1, message.bytes}, now));
+    const size_t item_count = items.size();
+    queues[0].hand_off_items(items, 0, now);
+    EXPECT_EQ(items.size() == item_count, leaf_item_seconds > 0);
+  }
 }
 
 TEST(WorkBalancerTest, KeepsSlowNeighboursWorking) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <utility>
 
 namespace lockstep {
 namespace {
@@ -17,18 +18,21 @@ constexpr double kDeviationSampleWeight = 0.25;
 constexpr double kMaximumSampleRatio = 4;
 
 /// A node's slowness is the time that it would need for its home groups, relative to the median.
-struct SlownessThreshold {
-  double entry = 0;
-  double exit = 0;
-};
-constexpr SlownessThreshold kLeafThreshold{1.35, 1.2};
-constexpr SlownessThreshold kFollowerThreshold{2.5, 2};
+constexpr double kLeafEntrySlowness = 1.35;
+constexpr double kLeafExitSlowness = 1.2;
+constexpr double kFollowerEntrySlowness = 2.5;
+constexpr double kFollowerExitSlowness = 2;
+/// After two slow reports in a row, an estimate falls at most by this factor with each report. A starved
+/// machine seems fast while it has little work.
+constexpr double kSlowEstimateDecay = 0.98;
+/// The most items, relative to its home groups, for which followers may leave a node as the only fast holder.
+constexpr double kMaximumForcedLoad = 1.6;
 /// A link counts as slow by what its delay exceeds this multiple of the median delay.
 constexpr double kNormalLinkDelayRatio = 4;
 /// The part of a link's delay that remains after a report without one.
 constexpr double kLinkDelayDecay = 0.7;
 /// The greatest fraction of the gang's speed that followers may withhold.
-constexpr double kMaximumFollowerCapacity = 0.04;
+constexpr double kMaximumFollowerCapacity = 0.1;
 
 /// A holder takes another node's items only if it would finish earlier by this fraction of a round, because
 /// they widen the area of its terms.
@@ -53,7 +57,9 @@ double compute_median(std::vector<double> values) {
 
 }  // namespace
 
-double WorkBalancer::Node::get_expected_item_seconds() const { return item_seconds + item_deviation_seconds; }
+double WorkBalancer::Node::get_expected_item_seconds() const {
+  return std::max(item_seconds + item_deviation_seconds, minimum_item_seconds);
+}
 
 WorkBalancer::WorkBalancer(std::span<const WorkGroup> groups, uint32_t node_count,
                            uint32_t maximum_missed_report_count)
@@ -98,6 +104,12 @@ void WorkBalancer::update_estimates(std::span<const SpeedReport> reports) {
     node.link_seconds = std::max<double>(std::isfinite(report.link_seconds) ? report.link_seconds : 0,
                                          kLinkDelayDecay * node.link_seconds);
     if (node.item_seconds == 0) node.item_seconds = report.item_seconds;
+    const double sustained_seconds =
+        std::min<double>(report.item_seconds, std::exchange(node.latest_item_seconds, report.item_seconds));
+    node.minimum_item_seconds =
+        roles_[index] == NodeRole::kRelay
+            ? 0
+            : kSlowEstimateDecay * std::max(node.minimum_item_seconds, sustained_seconds);
     const double sample = limit_sample(report.item_seconds, node.item_seconds);
     node.item_deviation_seconds +=
         kDeviationSampleWeight * (std::abs(sample - node.item_seconds) - node.item_deviation_seconds);
@@ -140,9 +152,9 @@ void WorkBalancer::select_roles(double typical_seconds) {
   for (uint32_t index = 0; index < nodes_.size(); ++index) {
     NodeRole& role = roles_[index];
     if (role == NodeRole::kDetached) continue;
-    if (slowness[index] > (role == NodeRole::kFollower ? kFollowerThreshold.exit : kFollowerThreshold.entry))
+    if (slowness[index] > (role == NodeRole::kFollower ? kFollowerExitSlowness : kFollowerEntrySlowness))
       slow_nodes.emplace_back(-slowness[index], index);
-    role = slowness[index] > (role == NodeRole::kRelay ? kLeafThreshold.entry : kLeafThreshold.exit)
+    role = slowness[index] > (role == NodeRole::kRelay ? kLeafEntrySlowness : kLeafExitSlowness)
                ? NodeRole::kLeaf
                : NodeRole::kRelay;
     if (nodes_[index].home_item_count > 0) total_capacity += nodes_[index].home_item_count / slowness[index];
@@ -159,12 +171,20 @@ void WorkBalancer::select_roles(double typical_seconds) {
 }
 
 bool WorkBalancer::is_dispensable(uint32_t node_index, std::span<const double> slowness) const {
-  // One fast holder among several slow ones may already be the only one for other groups.
+  const auto is_fast = [&](uint32_t holder) { return slowness[holder] <= kFollowerExitSlowness; };
+  const auto count_fast_holders = [&](uint32_t group_index) {
+    return std::ranges::count_if(groups_[group_index].get_holders(), is_fast);
+  };
   return std::ranges::all_of(nodes_[node_index].group_indices, [&](uint32_t group_index) {
     const WorkGroup& group = groups_[group_index];
-    const auto fast_count = std::ranges::count_if(
-        group.get_holders(), [&](uint32_t holder) { return slowness[holder] <= kFollowerThreshold.exit; });
-    return fast_count >= (group.holder_count > 2 ? 2 : 1);
+    if (count_fast_holders(group_index) != 1 || group.holder_count == 2)
+      return count_fast_holders(group_index) > 0;
+    // One fast holder among several slow ones may already be the only one for other groups.
+    const Node& holder = nodes_[*std::ranges::find_if(group.get_holders(), is_fast)];
+    double forced_count = 0;
+    for (const uint32_t index : holder.group_indices)
+      forced_count += count_fast_holders(index) == 1 ? groups_[index].item_count : 0;
+    return forced_count <= kMaximumForcedLoad * holder.home_item_count;
   });
 }
 

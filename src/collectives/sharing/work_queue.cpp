@@ -110,7 +110,6 @@ std::vector<uint32_t> WorkQueue::start_round(uint64_t round, TimePoint now) {
 
   std::vector<uint32_t> item_indices = assigned_items_;
   if (auto received = received_items_.extract(round)) {
-    for (const uint32_t index : received.mapped()) items_[index].received_end_round = round + 1;
     item_indices.insert(item_indices.end(), received.mapped().begin(), received.mapped().end());
     std::ranges::sort(item_indices);
   }
@@ -161,6 +160,10 @@ void WorkQueue::announce_idle(TimePoint now) {
 std::optional<TimePoint> WorkQueue::estimate_finish_time(uint32_t node_index, const Peer& peer,
                                                          TimePoint now) const {
   if (!peer.round || !adds_terms(get_roles()[node_index])) return std::nullopt;
+  // A starved machine finishes its small share early, but would be very late with more.
+  if (get_roles()[node_index] == NodeRole::kLeaf &&
+      balancer_.get_expected_speed(node_index).item_seconds > item_seconds_)
+    return std::nullopt;
   // A peer that has not started this round may be the cause of the delay.
   if (*peer.round < *round_) {
     if (*peer.round + 1 < *round_ || peer.finish_time + get_round_fraction(thresholds_.handoff_lead) < now)
@@ -208,8 +211,7 @@ void WorkQueue::hand_off_items(std::vector<uint32_t>& item_indices, size_t other
     if (!finish_time) continue;
     Recipient& recipient = recipients.emplace_back(Recipient{node_index, &peer, *finish_time});
     for (uint32_t index = 0; index < item_indices.size(); ++index) {
-      if (items_[item_indices[index]].received_end_round <= *round_ &&
-          std::ranges::count(get_group(index).get_holders(), node_index) > 0)
+      if (std::ranges::count(get_group(index).get_holders(), node_index) > 0)
         recipient.candidates.push_back(index);
     }
     std::ranges::stable_partition(recipient.candidates, [&](uint32_t index) {
@@ -259,8 +261,6 @@ std::optional<uint64_t> WorkQueue::get_received_round() const {
 
 ItemBatch WorkQueue::take_received_items() {
   auto received = received_items_.extract(get_received_round().value());
-  for (const uint32_t index : received.mapped())
-    items_[index].received_end_round = std::max(items_[index].received_end_round, received.key() + 1);
   std::ranges::sort(received.mapped());
   return {received.key(), std::move(received.mapped())};
 }

@@ -6,10 +6,10 @@
 #include <fstream>
 #include <numeric>
 #include <random>
-#include <ranges>
 #include <sstream>
 
 #include "lockstep/work_queue.h"
+#include "ptycho/solver/input/frame_holders.h"
 
 namespace lockstep {
 namespace {
@@ -20,20 +20,25 @@ constexpr Duration kStep = 250us;
 constexpr Duration kHopDuration = 2ms;
 constexpr Duration kTraceInterval = 200ms;
 constexpr uint32_t kRoundCount = 300;
-constexpr uint32_t kGroupSize = 24;
-constexpr uint32_t kHomeItemCount = 4 * kGroupSize;
+constexpr int kItemsPerSide = 19;  ///< Of a node's share.
+constexpr uint32_t kHomeItemCount = kItemsPerSide * kItemsPerSide;
+constexpr int kItemDistance = 7;  ///< In pixels, like kFrameSide.
+constexpr int kFrameSide = 256;
 constexpr double kItemSeconds = 0.022 / kHomeItemCount;
 constexpr double kOverheadSeconds = 0.002;  ///< Of a round on a node, at full speed.
 // These are assumptions, in the time of a whole node.
 constexpr double kMessageSeconds = 25e-6;
 constexpr double kExtraTermsSeconds = 500e-6;  ///< For received items that cannot join the node's own terms.
-/// A node's sum waits for the items of the nodes within this many rows and columns.
-constexpr int kDependencyRadius = 3;
+/// A starved machine runs at full speed until it has used this much more than its part of the CPU time.
+constexpr double kBurstSeconds = 0.005;
+/// A node's sum waits for the items of the nodes whose first items are within this many pixels of its own.
+constexpr int kDependencyDistance = 3 * kItemsPerSide * kItemDistance + 60;
 constexpr uint32_t kProbeInterval = 4;  ///< The sum of a probe round is applied before the next one.
 /// Of the logarithms of a machine's speed, and of its speed in one round. Both are from timelines of 100
 /// machines.
 constexpr double kMachineDeviation = 0.12;
 constexpr double kRoundDeviation = 0.12;
+constexpr double kStarvedRoundDeviation = 0.4;  ///< Below half of the full speed. An assumption.
 
 struct Options {
   std::vector<std::vector<double>> trace;  ///< For each machine and interval. Empty for full speed.
@@ -45,37 +50,51 @@ struct Options {
   bool has_fault = false;  ///< One machine falls to a tenth of its speed in a round from 100 to 103.
 };
 
-/// Each quarter of a node's items is also held by the three nodes at that corner, or at the nearest inner
-/// one.
-std::vector<WorkGroup> make_groups(int side) {
-  std::vector<WorkGroup> groups;
-  const auto get_node = [&](int row, int column) { return static_cast<uint32_t>(row * side + column); };
-  const auto list_neighbours = [&](int index) {
-    return std::array{index == 0 ? 1 : index - 1, index + 1 == side ? index - 1 : index + 1};
-  };
-  for (int row = 0; row < side; ++row) {
-    for (int column = 0; column < side; ++column) {
-      for (const int other_row : list_neighbours(row)) {
-        for (const int other_column : list_neighbours(column)) {
-          groups.push_back({kGroupSize,
-                            4,
-                            {get_node(row, column), get_node(other_row, column), get_node(row, other_column),
-                             get_node(other_row, other_column)}});
-        }
+/// The solver's groups for a regular raster.
+struct Layout {
+  explicit Layout(int side)
+      : home_counts(static_cast<size_t>(side * side)), dependencies(home_counts.size()) {
+    const int raster_side = side * kItemsPerSide;
+    std::vector<ptycho::FrameCell> cells;
+    for (int index = 0; index < raster_side * raster_side; ++index)
+      cells.push_back({static_cast<uint16_t>(index / raster_side * kItemDistance),
+                       static_cast<uint16_t>(index % raster_side * kItemDistance)});
+    const std::vector<uint32_t> read_counts(home_counts.size(), kHomeItemCount);
+    const ptycho::HolderPlan plan =
+        ptycho::plan_holders(cells, read_counts, std::vector<ptycho::NodeCapacity>(home_counts.size()),
+                             kMaximumHolderCount, kFrameSide, kFrameSide);
+    groups = plan.groups;
+    homes.resize(cells.size());
+    std::vector<ptycho::FrameCell> first_cells(home_counts.size());
+    for (size_t index = 0; index < cells.size(); ++index) {
+      const uint32_t home = homes[plan.item_ids[index]] = groups[plan.group_indices[index]].holders[0];
+      if (home_counts[home]++ == 0) first_cells[home] = cells[index];
+    }
+    for (uint32_t node = 0; node < first_cells.size(); ++node) {
+      for (uint32_t other = 0; other < first_cells.size(); ++other) {
+        if (std::max(std::abs(first_cells[node].row - first_cells[other].row),
+                     std::abs(first_cells[node].column - first_cells[other].column)) <= kDependencyDistance)
+          dependencies[node].push_back(other);
       }
     }
   }
-  return groups;
-}
+
+  std::vector<WorkGroup> groups;
+  std::vector<uint32_t> homes;  ///< By item ID.
+  std::vector<uint32_t> home_counts;
+  std::vector<std::vector<uint32_t>> dependencies;
+};
 
 class Replay {
  public:
-  explicit Replay(const Options& options) : options_(options), random_(options.seed) {
-    const std::vector<WorkGroup> groups = make_groups(options.side);
-    const auto node_count = static_cast<uint32_t>(groups.size() / 4);
+  explicit Replay(const Options& options) : options_(options), layout_(options.side), random_(options.seed) {
+    const std::vector<WorkGroup>& groups = layout_.groups;
+    const auto node_count = static_cast<uint32_t>(layout_.home_counts.size());
     std::vector<std::vector<uint32_t>> item_ids(node_count);
-    for (uint32_t id = 0; id < groups.size() * kGroupSize; ++id) {
-      for (const uint32_t holder : groups[id / kGroupSize].get_holders()) item_ids[holder].push_back(id);
+    for (uint32_t id = 0; const WorkGroup& group : groups) {
+      for (const uint32_t end_id = id + group.item_count; id < end_id; ++id) {
+        for (const uint32_t holder : group.get_holders()) item_ids[holder].push_back(id);
+      }
     }
     // A rotation keeps the machines that were slow together as neighbours.
     const size_t first_trace_row = random_();
@@ -88,8 +107,8 @@ class Replay {
         node.trace = options.trace[(first_trace_row + index) % options.trace.size()];
     }
     first_interval_ = options.trace.empty() ? 0 : random_() % (options.trace[0].size() / 2);
-    rounds_.assign(kRoundCount, {std::vector(node_count, kHomeItemCount), std::vector<TimePoint>(node_count),
-                                 node_count, std::vector<SpeedReport>(node_count)});
+    rounds_.assign(kRoundCount, {layout_.home_counts, std::vector<TimePoint>(node_count), node_count,
+                                 std::vector<SpeedReport>(node_count)});
   }
 
   void run_rounds() {
@@ -126,6 +145,8 @@ class Replay {
     double machine_speed = 1;
     double round_speed = 1;
     double speed = 1;
+    double burst_seconds = 0;
+    bool is_waiting = false;
     std::deque<std::pair<TimePoint, NodeMessage>> inbox;
     uint32_t started_count = 0;
     std::optional<TimePoint> next_start_time;
@@ -152,15 +173,21 @@ class Replay {
 
   void advance_node(uint32_t index) {
     Node& node = nodes_[index];
-    const double speed = node.speed = get_speed(index);
-    capacity_seconds_ += speed * to_seconds(kStep);
+    node.speed = get_speed(index);
+    capacity_seconds_ += node.speed * to_seconds(kStep);
+    const double full_speed = std::max(node.speed, node.machine_speed);
+    node.burst_seconds = std::min(
+        kBurstSeconds,
+        node.burst_seconds + (node.is_waiting ? node.speed : node.speed - full_speed) * to_seconds(kStep));
+    const double speed = node.burst_seconds > 0 && node.speed < 0.5 ? full_speed : node.speed;
+    node.burst_seconds = std::max(node.burst_seconds, 0.0);
     node.available_seconds = std::min(node.available_seconds, 0.0) + speed * to_seconds(kStep);
     if (node.available_seconds <= 0) return;
     for (; !node.inbox.empty() && node.inbox.front().first <= now_; node.inbox.pop_front())
       LOCKSTEP_CHECK(node.queue.handle_message(node.inbox.front().second, now_).ok());
     start_probe_sum(index);
-    while (node.available_seconds > 0 && do_work(index, speed)) {
-    }
+    node.is_waiting = false;
+    while (node.available_seconds > 0 && !node.is_waiting) node.is_waiting = !do_work(index, speed);
     for (NodeMessage& message : node.queue.take_messages()) {
       node.available_seconds -= kMessageSeconds;
       ++message_count_;
@@ -207,7 +234,10 @@ class Replay {
       node.queue.announce_idle(now_);
       if (node.trial_count == 0) return false;
       --node.trial_count;
-      compute_item();
+      // One of four threads measures, and a starved machine gives it a whole core.
+      node.available_seconds -= kItemSeconds;
+      node.queue.record_items(
+          1, from_seconds(kItemSeconds / std::max(speed, std::min(node.machine_speed, 4 * node.speed))));
     }
     return true;
   }
@@ -215,7 +245,7 @@ class Replay {
   void send_terms(uint32_t index, uint64_t round_index, std::vector<uint32_t>& items) {
     Round& round = rounds_[round_index];
     for (const uint32_t item : std::exchange(items, {})) {
-      const uint32_t home = nodes_[index].item_ids[item] / kHomeItemCount;
+      const uint32_t home = layout_.homes[nodes_[index].item_ids[item]];
       foreign_count_ += home != index ? 1 : 0;
       LOCKSTEP_CHECK(round.missing_counts[home] > 0);
       if (--round.missing_counts[home] > 0) continue;
@@ -233,23 +263,15 @@ class Replay {
   }
 
   /// Returns when a node has the region sum of `round`, if that is known.
-  std::optional<TimePoint> find_sum_time(int index, uint32_t round) const {
-    const int side = options_.side;
-    const auto get_range = [&](int center) {
-      return std::views::iota(std::max(0, center - kDependencyRadius),
-                              std::min(side, center + kDependencyRadius + 1));
-    };
+  std::optional<TimePoint> find_sum_time(uint32_t index, uint32_t round) const {
     if (rounds_[round].missing_counts[index] > 0) return std::nullopt;
     TimePoint time;
     double relay_speed = 1;
-    const std::span<const NodeRole> roles = nodes_[index].queue.get_roles();
-    for (const int row : get_range(index / side)) {
-      for (const int column : get_range(index % side)) {
-        if (rounds_[round].missing_counts[row * side + column] > 0) return std::nullopt;
-        time = std::max(time, rounds_[round].completion_times[row * side + column]);
-        if (roles[row * side + column] == NodeRole::kRelay)
-          relay_speed = std::min(relay_speed, nodes_[row * side + column].speed);
-      }
+    for (const uint32_t other : layout_.dependencies[index]) {
+      if (rounds_[round].missing_counts[other] > 0) return std::nullopt;
+      time = std::max(time, rounds_[round].completion_times[other]);
+      if (nodes_[index].queue.get_roles()[other] == NodeRole::kRelay)
+        relay_speed = std::min(relay_speed, nodes_[other].speed);
     }
     return time + 2 * kHopDuration + from_seconds(kOverheadSeconds / relay_speed);
   }
@@ -257,8 +279,7 @@ class Replay {
   /// A node starts a probe's sum, which carries the reports, when it has the region sum of that round.
   void start_probe_sum(uint32_t index) {
     Node& node = nodes_[index];
-    if (!node.probe_round ||
-        find_sum_time(static_cast<int>(index), *node.probe_round).value_or(TimePoint::max()) > now_)
+    if (!node.probe_round || find_sum_time(index, *node.probe_round).value_or(TimePoint::max()) > now_)
       return;
     Round& round = rounds_[*std::exchange(node.probe_round, std::nullopt)];
     const std::span<const NodeRole> roles = node.queue.get_roles();
@@ -272,8 +293,7 @@ class Replay {
         applies_probe(round) ? rounds_[round - kProbeInterval].probe_time : TimePoint();
     if (round == kRoundCount || !probe_time) return std::nullopt;
     const std::optional<TimePoint> sum_time =
-        round <= options_.delay ? TimePoint()
-                                : find_sum_time(static_cast<int>(index), round - 1 - options_.delay);
+        round <= options_.delay ? TimePoint() : find_sum_time(index, round - 1 - options_.delay);
     return sum_time ? std::max(sum_time, probe_time) : std::nullopt;
   }
 
@@ -291,11 +311,13 @@ class Replay {
     node.items = node.queue.start_round(round, now_ + from_seconds(kOverheadSeconds / speed));
     node.trial_count = kHomeItemCount / 4 - std::min<size_t>(kHomeItemCount / 4, node.items.size());
     node.progress = {};
-    node.round_speed = draw_factor(kRoundDeviation);
+    node.round_speed =
+        draw_factor(node.speed < 0.5 * node.round_speed ? kStarvedRoundDeviation : kRoundDeviation);
     ++role_counts_[static_cast<size_t>(node.queue.get_roles()[index])];
   }
 
   const Options& options_;
+  Layout layout_;
   std::mt19937 random_;
   std::vector<Node> nodes_;
   std::vector<Round> rounds_;
