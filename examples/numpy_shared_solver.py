@@ -4,6 +4,8 @@
 
 Its sums are integers, so the image has the same bits whichever rank computes a frame.
 """
+from typing import Any
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -31,9 +33,9 @@ def solve_scan(gang: lockstep.Gang, scan: Scan) -> Solution:
     errors: list[float] = []
     limit = (2**31 - 1) // frame_count  # Of one frame's terms, so that no sum overflows.
 
-    def quantize_terms(values: NDArray[np.inexact], bound: float) -> NDArray[np.int32]:
+    def quantize_terms(values: NDArray[Any], bound: float) -> NDArray[Any]:
         terms = (values * (limit / bound)).view(values.real.dtype)
-        return np.rint(terms.clip(-limit, limit, out=terms), out=terms).astype(np.int32)
+        return np.asarray(np.rint(terms.clip(-limit, limit, out=terms), out=terms), np.int32)
 
     def compute_sums() -> float:
         """Sum the gradients and weights of all frames, and return the bound of the object's terms."""
