@@ -1,1 +1,1 @@
-lockstep_add_test(collectives_test lockstep_thread_gang)
+lockstep_add_test(collectives_test lockstep_thread_gang SHARD_COUNT 3)

@@ -1,1 +1,1 @@
-lockstep_add_test(ptycho_pipeline_test lockstep_ptycho_pipeline)
+lockstep_add_test(ptycho_pipeline_test lockstep_ptycho_pipeline SHARD_COUNT 3)

@@ -1,2 +1,2 @@
 add_subdirectory(support)
-lockstep_add_test(ptycho_solver_test lockstep_ptycho_solver_support lockstep_thread_gang SHARD_COUNT 4)
+lockstep_add_test(ptycho_solver_test lockstep_ptycho_solver_support lockstep_thread_gang SHARD_COUNT 8)

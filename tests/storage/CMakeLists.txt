@@ -1,1 +1,1 @@
-lockstep_add_test(storage_test lockstep_storage_catalog lockstep_storage_client lockstep_storage_node)
+lockstep_add_test(storage_test lockstep_storage_catalog lockstep_storage_client lockstep_storage_node SHARD_COUNT 3)
