@@ -25,10 +25,9 @@ def test_scan_survives_a_destroyed_worker():
 
 def test_scan_from_a_pub_socket_reports_its_gateways_and_the_update_mode_that_ran(shared_cluster):
     arguments = [*WORKLOAD_ARGUMENTS, "--frames", 30, "--rounds", 5, "--background-load", 0]
-    arguments += ["--update-mode", "synchronous"]
     report = shared_cluster.run_json("bench", "scan", *arguments, "--socket-type", "pub", "--probe-modes", 2)
     assert (report["ingest"]["gateway_count"], report["ingest"]["lost_frame_count"]) == (2, 0)
-    assert report["parameters"]["requested_update_mode"] == "synchronous"
+    assert report["parameters"]["requested_update_mode"] == "pipelined"
     assert report["update_mode"] == "synchronous"
 
 

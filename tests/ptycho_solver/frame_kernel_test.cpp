@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "ptycho/simulation/random_generator.h"
+#include "ptycho/solver/kernel/frame_exposure.h"
 #include "ptycho/solver/kernel/interpolating_kernel.h"
 #include "ptycho/solver/kernel/probe_shifter.h"
 
@@ -43,6 +44,7 @@ struct FrameTerms {
   std::vector<Complex> probe;
   double error = 0;
   Position position;
+  float exposure = 1;
 
   friend bool operator==(const FrameTerms&, const FrameTerms&) = default;
 };
@@ -52,6 +54,7 @@ struct KernelOptions {
   Quantization object_quantization = kObjectQuantization;
   bool has_object_sums = true;
   bool has_probe_sums = true;
+  bool fits_exposure = false;
   std::optional<float> dark_intensity;  ///< Of FrameOperands::beam_rows.
   std::optional<Position> fraction;
   /// Multiplies the probe and the measured amplitudes, and divides the quantization scales accordingly.
@@ -85,9 +88,11 @@ FrameTerms run_kernel(KernelKind kind, const FrameProblem& problem, const Kernel
   std::vector<SumBlock> probe_sums(probe.size());
   std::vector<int32_t> object_sums(object.size(), kInitialObjectSum);
   const std::vector<BeamRow> beam_rows = find_beam_rows(probe, shape, options.dark_intensity.value_or(0));
+  const void* pixels =
+      options.pixel_type == PixelType::kUint16 ? static_cast<void*>(counts.data()) : intensities.data();
+  FrameTerms terms;
   const FrameOperands operands{
-      .pixels =
-          options.pixel_type == PixelType::kUint16 ? static_cast<void*>(counts.data()) : intensities.data(),
+      .pixels = pixels,
       .pixel_type = options.pixel_type,
       .object = {&object[first_index], stride},
       .object_sums = {options.has_object_sums ? &object_sums[first_index] : nullptr, stride},
@@ -96,11 +101,13 @@ FrameTerms run_kernel(KernelKind kind, const FrameProblem& problem, const Kernel
       .object_quantization = {options.object_quantization.scale / factor / factor,
                               options.object_quantization.limit},
       .probe_quantization = {kProbeQuantization.scale / factor, kProbeQuantization.limit},
-      .beam_rows = options.dark_intensity ? beam_rows.data() : nullptr};
+      .beam_rows = options.dark_intensity ? beam_rows.data() : nullptr,
+      .total_intensity =
+          options.fits_exposure ? sum_frame_intensity(pixels, options.pixel_type, order.size()) : 0,
+      .exposure = &terms.exposure};
   // An earlier frame fills the scratch memory with NaN.
   const std::vector<float> invalid_object(object.size(), NAN);
   InterpolatingKernel interpolating_kernel(*kernel, kind, shape);
-  FrameTerms terms;
   FrameOperands invalid_operands{
       .pixels = counts.data(), .object = {&invalid_object[first_index], stride}, .probe = probe.data()};
   if (options.fraction) {
@@ -151,6 +158,11 @@ Wave transform_directly(const Wave& input, FrameShape shape, int sign) {
   return transform_rows(transform_rows(input, shape.width, sign), shape.height, sign);
 }
 
+size_t get_centred_index(size_t index, FrameShape shape) {
+  return (index / shape.width + shape.height / 2) % shape.height * shape.width +
+         (index + shape.width / 2) % shape.width;
+}
+
 FrameTerms compute_expected_terms(const FrameProblem& problem) {
   const FrameShape shape = problem.probe.shape;
   const size_t pixel_count = shape.pixel_count();
@@ -162,9 +174,7 @@ FrameTerms compute_expected_terms(const FrameProblem& problem) {
   for (Wave& wave : waves) wave = transform_directly(wave, shape, -1);
   FrameTerms terms{.object = std::vector<Complex>(pixel_count)};
   for (size_t index = 0; index < pixel_count; ++index) {
-    const uint16_t count =
-        problem.counts[(index / shape.width + shape.height / 2) % shape.height * shape.width +
-                       (index + shape.width / 2) % shape.width];
+    const uint16_t count = problem.counts[get_centred_index(index, shape)];
     double power = 0;
     for (const Wave& wave : waves) power += std::norm(wave[index]);
     const double difference = count == kInvalidCount ? 0 : std::sqrt(count) - std::sqrt(power);
@@ -361,6 +371,30 @@ TEST_P(FrameKernelTest, OmitsOnlyTermsThatRoundToZero) {
       if (kind_ == KernelKind::kAvx512) {
         EXPECT_TRUE(terms == run_kernel(KernelKind::kAvx2, problem,
                                         {.dark_intensity = dark_intensity, .fraction = fraction}));
+      }
+    }
+  }
+}
+
+TEST_P(FrameKernelTest, FitsTheExposureOnlyOfAFrameThatResemblesTheModel) {
+  EXPECT_TRUE(run_kernel(kind_, problem_, {.fits_exposure = true}) == run_kernel(kind_, problem_));
+  for (Complex& value : problem_.object) value *= 40;
+  Wave wave(shape_.pixel_count());
+  std::ranges::transform(problem_.object, problem_.probe.values, wave.begin(), std::multiplies());
+  wave = transform_directly(wave, shape_, -1);
+  for (const double exposure : {0.2, 1.02, 30.0}) {
+    for (size_t index = 0; index < wave.size(); ++index) {
+      uint16_t& count = problem_.counts[get_centred_index(index, shape_)];
+      if (count != kInvalidCount) count = std::lround(exposure * std::norm(wave[index]));
+    }
+    const FrameTerms plain = run_kernel(kind_, problem_);
+    for (const PixelType type : {PixelType::kUint16, PixelType::kFloat32}) {
+      const FrameTerms fitted = run_kernel(kind_, problem_, {.pixel_type = type, .fits_exposure = true});
+      if (exposure == 1.02) {
+        EXPECT_TRUE(fitted == plain);
+      } else {
+        EXPECT_NEAR(fitted.exposure / exposure, 1, 0.01);
+        EXPECT_LT(fitted.error, 0.01 * plain.error);
       }
     }
   }

@@ -187,6 +187,19 @@ TEST_F(SyntheticScanTest, AcceptsAPhaseAdvanceIfTheUserGaveTheAxes) {
   EXPECT_THAT(result.warnings, IsEmpty());
 }
 
+TEST_F(SyntheticScanTest, FitsAVaryingExposureAlsoAfterARestore) {
+  gives_probe_ = true;
+  for (size_t index = 0; index < scan_.frames.size(); ++index) {
+    const float exposure = 1 - 0.1f * static_cast<float>(index * index % 7);
+    for (float& intensity : scan_.frames[index]) intensity = std::round(intensity * exposure);
+  }
+  parameters_.checkpoint_interval = 100;
+  const SolverResult result = reconstruct_scan();
+  EXPECT_LT(get_image_error(result), 0.025);
+  EXPECT_THAT(result.warnings, ElementsAre(HasSubstr("the exposure varies")));
+  expect_same_result_on_other_nodes(100, result);
+}
+
 TEST_F(SyntheticScanTest, NamesTooFewRounds) {
   gives_probe_ = true;
   parameters_.round_count = 1;

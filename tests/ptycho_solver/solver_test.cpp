@@ -101,8 +101,10 @@ TEST_F(SolverTest, StaysStableWithMoreProbeModesThanTheBeamHas) {
 TEST_F(SolverTest, ReportsTheScheduleThatRan) {
   simulate_scan(20, 32, 60);
   EXPECT_EQ(run_gang({1}, {}).value().schedule, (ScheduleSummary{1, 4, 3}));
+  EXPECT_EQ(run_gang({1}, {.round_count = 199, .probe_mode_count = 2}).value().schedule,
+            (ScheduleSummary{0, 1, 1}));
   EXPECT_EQ(run_gang({1}, {.probe_mode_count = 2}).value().schedule, (ScheduleSummary{1, 3, 2}));
-  EXPECT_EQ(run_gang({1}, {.round_count = 99, .position_mode = PositionMode::kRefined}).value().schedule,
+  EXPECT_EQ(run_gang({1}, {.round_count = 200, .position_mode = PositionMode::kRefined}).value().schedule,
             (ScheduleSummary{1, 2, 1}));
   EXPECT_EQ(
       run_gang({1}, {.probe_mode_count = 2, .schedule = {.mode = UpdateMode::kSynchronous}}).value().schedule,

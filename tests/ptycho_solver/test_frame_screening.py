@@ -136,8 +136,24 @@ def test_noise_frames_after_a_beam_loss_are_rejected(find_rejected_frames, expos
     assert find_rejected_frames(add_read_noise(frames)) == {"blank": list(range(exposed_count, FRAME_COUNT))}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sample can absorb as much")
-def test_underexposed_line_of_an_absorbing_sample_is_rejected(find_rejected_frames):
-    frames, indices = simulate_frames(np.where(COLUMNS > 30, 1, 0.5)), list(range(80, 80 + LINE_LENGTH))
-    frames[indices] = reduce_dose(frames[indices], 0.2)
+def test_adjacent_saturated_frames_of_a_transparent_sample_are_rejected(find_rejected_frames):
+    frames, indices = simulate_frames(), [30, 31, 47]
+    frames[indices, 12:20, 12:20] = 3_000_000
     assert find_rejected_frames(frames) == {"outlier": indices}
+
+
+def test_underexposed_line_of_an_absorbing_sample_does_not_change_the_image(shared_cluster, tmp_path):
+    def reconstruct_frames(frames):
+        scan = ModelScan({}, frames, POSITIONS, make_probe("lens", 1))
+        report = reconstruct_scan(shared_cluster, scan, tmp_path)
+        with h5py.File(tmp_path / "result.h5") as result:
+            return result["entry_1/object/data"][16:-16, 16:-16], report["warnings"]
+
+    frames, indices = simulate_frames(np.where(COLUMNS > 30, 1, 0.5)), list(range(80, 80 + LINE_LENGTH))
+    expected_image, expected_warnings = reconstruct_frames(frames)
+    frames[indices] = reduce_dose(frames[indices], 0.2)
+    image, warnings = reconstruct_frames(frames)
+    image *= np.vdot(image, expected_image) / np.vdot(image, image)
+    assert np.linalg.norm(image - expected_image) < 0.03 * np.linalg.norm(expected_image)
+    assert warnings[0].startswith(f"the exposure varies: {LINE_LENGTH} frames have from 0.2")
+    assert warnings[1:] == expected_warnings

@@ -110,10 +110,12 @@ def test_probe_with_the_opposite_curvature_is_replaced_by_its_twin(reconstruct, 
     assert names_other_axes == (report["model"]["phase_sign"] != "confirmed")
 
 
-@pytest.mark.parametrize("position_mode", ["subpixel", "refined"])
+@pytest.mark.parametrize(
+    "position_mode, schedule", [("subpixel", []), ("refined", []), ("refined", ["--probe-interval", 3])]
+)
 @pytest.mark.parametrize("step, position_error", [(3, 1.5), (4, 2)])
 def test_error_decreases_with_a_small_beam_and_too_few_modes(
-    reconstruct, tmp_path, position_mode, step, position_error
+    reconstruct, tmp_path, position_mode, schedule, step, position_error
 ):
     generator = np.random.default_rng(0)
     positions, probe = np.indices((12, 12)).reshape(2, -1).T * step, make_probe("lens", 0.1)
@@ -122,11 +124,11 @@ def test_error_decreases_with_a_small_beam_and_too_few_modes(
     intensities = np.fft.fftshift(abs(waves) ** 2, (1, 2))
     frames = generator.poisson(intensities + np.roll(intensities, 3, 1) + np.roll(intensities, 3, 2))
     scan = ModelScan({}, np.uint32(frames), generator.normal(positions, position_error), probe)
-    reconstruct(scan, "--position-mode", position_mode, "--rounds", 99)
+    reconstruct(scan, "--position-mode", position_mode, "--rounds", 99, *schedule)
     with h5py.File(tmp_path / "result.h5") as result:
         errors = result["entry_1/process_1/error_history"][10:]  # The first probe steps overshoot.
-    # The last 10 rounds shift the probe instead of interpolating the object, which has another error.
-    for model_errors in errors[:-10], errors[-10:]:
+    # The last 9 rounds shift the probe instead of interpolating the object, which has another error.
+    for model_errors in errors[:-9], errors[-9:]:
         assert max(model_errors / np.minimum.accumulate(model_errors)) < 1.1
 
 

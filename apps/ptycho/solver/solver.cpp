@@ -1,5 +1,6 @@
 #include "ptycho/solver/solver.h"
 
+#include "ptycho/solver/model/exposure_check.h"
 #include "ptycho/solver/model/model_selection.h"
 #include "ptycho/solver/model/propagation.h"
 #include "ptycho/solver/model/starting_point.h"
@@ -159,11 +160,16 @@ Result<std::optional<StartingPoint>> reconstruct_scan(Gang& gang, SolverInput& i
       gang.rank() == 0 ? convert_to_probe(state.probe, input.frames.scan.frame_shape) : Probe();
   LOCKSTEP_ASSIGN_OR_RETURN(const bool is_curvature_reversed,
                             detect_reversed_curvature(gang, input.given.probe, final_probe));
-  FitQuality fit{reconstruction.get_final_error(), input.statistics.error_scale,
+  FitQuality fit{reconstruction.get_final_error(),
+                 input.statistics.error_scale,
                  compute_coverage(input.frames.scan, compute_beam_area(state.probe_intensity)),
-                 input.given.coverage, is_curvature_reversed};
+                 input.given.coverage,
+                 is_curvature_reversed,
+                 state.scalars->latest_error};
   if (reconstruction.has_detached_nodes())
     LOCKSTEP_RETURN_IF_ERROR(gang.communicator().broadcast(std::as_writable_bytes(std::span(&fit, 1)), 0));
+  LOCKSTEP_ASSIGN_OR_RETURN(fit.exposures, summarize_exposures(gang.communicator(), state,
+                                                               reconstruction.get_result_frames(), fit));
   ScanModel model = state.model;
   LOCKSTEP_ASSIGN_OR_RETURN(const ProbeChoice probe_choice,
                             review_model(gang, input, final_probe, fit, model));

@@ -6,11 +6,22 @@
 
 #include "lockstep/status.h"
 #include "ptycho/solver/fft/fourier_transform.h"
+#include "ptycho/solver/kernel/frame_exposure.h"
 #include "ptycho/solver/kernel/general_kernel.h"
 #include "ptycho/solver/kernel/simd_kernel.h"
 #include "utilities/vector_clones.h"
 
 namespace lockstep::ptycho {
+
+float FrameKernel::accumulate_gradients(const FrameOperands& operands) {
+  FrameFit fit = project_frame(operands, 1);
+  const float scale = select_amplitude_scale(fit, operands.total_intensity);
+  if (operands.exposure != nullptr)
+    *operands.exposure = scale == 1 ? 1 : estimate_exposure(fit, operands.total_intensity);
+  if (scale != 1) fit = project_frame(operands, scale);
+  if (operands.has_output()) write_terms(operands);
+  return fit.error / (scale * scale);
+}
 
 bool is_kernel_supported(KernelKind kind, FrameShape shape) {
   if (kind == KernelKind::kGeneral) return true;

@@ -28,7 +28,7 @@ class FrameKernel {
   /// quantized sum of conj(probe) * chi over the modes to `object_sums`, and conj(object) * chi to
   /// `probe_sums`.
   /// Returns the sum of (modelled amplitude - measured amplitude)^2 over the valid pixels.
-  virtual float accumulate_gradients(const FrameOperands& operands) = 0;
+  float accumulate_gradients(const FrameOperands& operands);
 
   /// Resizes `spectrum` and fills it with the transform of one probe mode, in an order of the kernel's
   /// choice.
@@ -36,6 +36,12 @@ class FrameKernel {
   /// Stores the mode that has `spectrum`, translated by `shift` pixels through a phase ramp.
   virtual void compute_shifted_mode(std::span<const ComplexBlock> spectrum, Position shift,
                                     ComplexBlock* mode) = 0;
+
+ private:
+  /// Stores the residuals for the measured amplitudes times `amplitude_scale` in the scratch memory.
+  virtual FrameFit project_frame(const FrameOperands& operands, float amplitude_scale) = 0;
+  /// Computes the outputs from those residuals.
+  virtual void write_terms(const FrameOperands& operands) = 0;
 };
 
 /// Returns whether this CPU can run `kind` on frames of `shape`.

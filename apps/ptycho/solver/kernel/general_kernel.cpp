@@ -19,7 +19,8 @@ class GeneralKernel final : public FrameKernel {
         layout_(shape.height, shape.width),
         normalization_(1 / static_cast<float>(shape.pixel_count())),
         row_values_(shape.width),
-        column_errors_(shape.width) {
+        column_errors_(shape.width),
+        column_exposure_terms_(shape.width) {
     for (uint32_t mode = 0; mode < mode_count; ++mode) waves_.emplace_back(shape);
   }
 
@@ -32,22 +33,6 @@ class GeneralKernel final : public FrameKernel {
       }
     }
     return order;
-  }
-
-  float accumulate_gradients(const FrameOperands& operands) override {
-    for (size_t mode = 0; mode < waves_.size(); ++mode) {
-      compute_exit_wave(operands, mode);
-      waves_[mode].transform_forward();
-    }
-    std::ranges::fill(column_errors_, 0.0f);
-    for (size_t row = 0; row < shape_.height; ++row) replace_row_with_residual(operands, row);
-    for (size_t mode = 0; mode < waves_.size() && operands.has_output(); ++mode) {
-      waves_[mode].transform_backward();
-      if (operands.probe_sums != nullptr) add_probe_terms(operands, mode);
-      sum_object_terms(operands, mode);
-    }
-    write_object_terms(operands);
-    return std::accumulate(column_errors_.begin(), column_errors_.end(), 0.0f);
   }
 
   void compute_spectrum(const ComplexBlock* mode, std::vector<ComplexBlock>& spectrum) override {
@@ -74,6 +59,28 @@ class GeneralKernel final : public FrameKernel {
   }
 
  private:
+  FrameFit project_frame(const FrameOperands& operands, float amplitude_scale) override {
+    for (size_t mode = 0; mode < waves_.size(); ++mode) {
+      compute_exit_wave(operands, mode);
+      waves_[mode].transform_forward();
+    }
+    std::ranges::fill(column_errors_, 0.0f);
+    std::ranges::fill(column_exposure_terms_, 0.0f);
+    for (size_t row = 0; row < shape_.height; ++row)
+      replace_row_with_residual(operands, amplitude_scale, row);
+    return {std::accumulate(column_errors_.begin(), column_errors_.end(), 0.0f),
+            std::accumulate(column_exposure_terms_.begin(), column_exposure_terms_.end(), 0.0f)};
+  }
+
+  void write_terms(const FrameOperands& operands) override {
+    for (size_t mode = 0; mode < waves_.size(); ++mode) {
+      waves_[mode].transform_backward();
+      if (operands.probe_sums != nullptr) add_probe_terms(operands, mode);
+      sum_object_terms(operands, mode);
+    }
+    write_object_terms(operands);
+  }
+
   /// Calls `visit(value, row, column, block_index, lane)`. The calls must be independent of each other.
   template <typename Visitor>
   void visit_pixels(FourierTransform& wave, Visitor visit) const {
@@ -109,8 +116,9 @@ class GeneralKernel final : public FrameKernel {
     });
   }
 
-  /// Also adds to `column_errors_`.
-  LOCKSTEP_VECTOR_CLONES void replace_row_with_residual(const FrameOperands& operands, size_t row) {
+  /// Also adds to the columns' sums.
+  LOCKSTEP_VECTOR_CLONES void replace_row_with_residual(const FrameOperands& operands, float amplitude_scale,
+                                                        size_t row) {
     std::ranges::fill(row_values_, 0.0f);
     for (FourierTransform& wave : waves_) {
       const std::span<const Complex> values = wave.get_row(row);
@@ -119,9 +127,9 @@ class GeneralKernel final : public FrameKernel {
             values[column].real() * values[column].real() + values[column].imag() * values[column].imag();
     }
     if (operands.pixel_type == PixelType::kUint16) {
-      compute_row_factors<PixelType::kUint16>(operands.pixels, row);
+      compute_row_factors<PixelType::kUint16>(operands.pixels, amplitude_scale, row);
     } else {
-      compute_row_factors<PixelType::kFloat32>(operands.pixels, row);
+      compute_row_factors<PixelType::kFloat32>(operands.pixels, amplitude_scale, row);
     }
     for (FourierTransform& wave : waves_) {
       const std::span<Complex> values = wave.get_row(row);
@@ -131,17 +139,19 @@ class GeneralKernel final : public FrameKernel {
 
   /// Replaces the powers in `row_values_` with the factors that turn the spectra into residuals.
   template <PixelType kPixelType>
-  void compute_row_factors(const void* pixels, size_t row) {
+  void compute_row_factors(const void* pixels, float amplitude_scale, size_t row) {
     float* __restrict values = row_values_.data();
     float* __restrict errors = column_errors_.data();
+    float* __restrict exposure_terms = column_exposure_terms_.data();
     const size_t width = shape_.width;
     const float normalization = normalization_;
 #pragma omp simd
     for (size_t column = 0; column < width; ++column) {
       const float intensity = get_pixel_intensity(pixels, kPixelType, row * width + column);
       const float model = std::sqrt(values[column] * normalization) + kMinimumAmplitude;
-      const float difference = intensity < 0 ? 0 : std::sqrt(intensity) - model;
+      const float difference = intensity < 0 ? 0 : amplitude_scale * std::sqrt(intensity) - model;
       errors[column] += difference * difference;
+      exposure_terms[column] += model * difference;
       values[column] = normalization * difference / model;
     }
   }
@@ -196,6 +206,7 @@ class GeneralKernel final : public FrameKernel {
   std::deque<FourierTransform> waves_;
   std::vector<float> row_values_;
   std::vector<float> column_errors_;
+  std::vector<float> column_exposure_terms_;
 };
 
 }  // namespace

@@ -69,6 +69,12 @@ struct BeamRow {
   float dark_intensity = 0;  ///< No pixel of the other blocks has more, summed over the modes.
 };
 
+/// Sums over a frame's valid pixels, of its measured amplitudes a and its modelled amplitudes m.
+struct FrameFit {
+  float error = 0;          ///< Of (a - m)^2.
+  float exposure_term = 0;  ///< Of m (a - m). It is 0 if no multiple of the model fits better.
+};
+
 /// The operands of one frame's gradient terms. An output that is null is not computed.
 struct FrameOperands {
   const void* pixels = nullptr;               ///< In the kernel's pixel order.
@@ -85,6 +91,10 @@ struct FrameOperands {
   /// Optional, for each row of `probe`. It lets a kernel omit the object's terms that would round to 0, and
   /// store 0 for them in `object_terms`.
   const BeamRow* beam_rows = nullptr;
+  /// The sum of the valid pixels. Unless it is 0, the frame's exposure is fitted, as in
+  /// select_amplitude_scale.
+  float total_intensity = 0;
+  float* exposure = nullptr;  ///< Optional. Receives the fitted intensity, relative to the model.
 
   [[gnu::always_inline]] bool has_output() const {
     return object_sums.data != nullptr || object_terms.data != nullptr || probe_sums != nullptr;

@@ -129,10 +129,6 @@ class SimdKernel final : public FrameKernel {
     return order;
   }
 
-  float accumulate_gradients(const FrameOperands& operands) override {
-    return passes_.accumulate_gradients(plan_, operands);
-  }
-
   void compute_spectrum(const ComplexBlock* mode, std::vector<ComplexBlock>& spectrum) override {
     spectrum.resize(plan_.vertical.block_count * shape_.width);
     passes_.compute_spectrum(plan_, mode, spectrum.data());
@@ -145,6 +141,11 @@ class SimdKernel final : public FrameKernel {
   }
 
  private:
+  FrameFit project_frame(const FrameOperands& operands, float amplitude_scale) override {
+    return passes_.project_frame(plan_, operands, amplitude_scale);
+  }
+  void write_terms(const FrameOperands& operands) override { passes_.write_terms(plan_, operands); }
+
   SimdPasses passes_;
   FrameShape shape_;
   size_t group_width_;

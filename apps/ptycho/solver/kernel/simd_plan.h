@@ -38,7 +38,8 @@ struct SimdPlan {
 /// The members of FrameKernel with the same names describe the functions.
 struct SimdPasses {
   size_t (*get_scratch_block_count)(const SimdPlan& plan);
-  float (*accumulate_gradients)(const SimdPlan& plan, const FrameOperands& operands);
+  FrameFit (*project_frame)(const SimdPlan& plan, const FrameOperands& operands, float amplitude_scale);
+  void (*write_terms)(const SimdPlan& plan, const FrameOperands& operands);
   void (*compute_spectrum)(const SimdPlan& plan, const ComplexBlock* mode, ComplexBlock* spectrum);
   /// The ramps are in the order of the last step's outputs, and include the normalization.
   void (*compute_shifted_mode)(const SimdPlan& plan, const ComplexBlock* spectrum,

@@ -39,10 +39,12 @@ inline FloatVector add_power(const ComplexVector& values, FloatVector sum = broa
 /// Turns spectra into the spectra of their residuals, and sums the error.
 class ModulusProjection {
  public:
-  /// After the backward transform, the residuals are `scale` times their true values.
-  ModulusProjection(size_t pixel_count, float scale)
+  /// After the backward transform, the residuals are `scale` times their true values. `amplitude_scale`
+  /// multiplies the measured amplitudes.
+  ModulusProjection(size_t pixel_count, float scale, float amplitude_scale)
       : model_factor_(broadcast_value(scale / static_cast<float>(pixel_count))),
-        measurement_factor_(model_factor_ * __builtin_sqrtf(static_cast<float>(pixel_count))) {}
+        root_count_(__builtin_sqrtf(static_cast<float>(pixel_count))),
+        measurement_factor_(model_factor_ * root_count_ * amplitude_scale) {}
 
   /// Returns the real factors for the lanes from `first_lane` of the block whose measurements are `pixels`.
   template <typename Pixel>
@@ -53,7 +55,9 @@ class ModulusProjection {
     const FloatVector ratio = compute_square_root(intensity / power);
     const FloatVector factors = is_invalid ? 0 : multiply_add(ratio, measurement_factor_, -model_factor_);
     FloatVector& errors = errors_[first_lane / kLaneCount];
-    errors = multiply_add(factors * power, factors, errors);
+    const FloatVector exposure_terms = factors * power;
+    errors = multiply_add(exposure_terms, factors, errors);
+    exposure_terms_[first_lane / kLaneCount] += exposure_terms;
     return factors;
   }
 
@@ -77,16 +81,22 @@ class ModulusProjection {
     *this = copy;
   }
 
-  float get_error() const {
-    float sum = 0;
-    for (size_t lane = 0; lane < kBlockSize; ++lane) sum += errors_[lane / kLaneCount][lane % kLaneCount];
-    return sum / measurement_factor_[0] / measurement_factor_[0];
+  FrameFit get_fit() const {
+    FrameFit sums;
+    for (size_t lane = 0; lane < kBlockSize; ++lane) {
+      sums.error += errors_[lane / kLaneCount][lane % kLaneCount];
+      sums.exposure_term += exposure_terms_[lane / kLaneCount][lane % kLaneCount];
+    }
+    const float factor = model_factor_[0] * root_count_;
+    return {sums.error / factor / factor, sums.exposure_term / factor / root_count_};
   }
 
  private:
   FloatVector model_factor_;
+  float root_count_;  ///< The square root of the pixel count.
   FloatVector measurement_factor_;
   FloatVector errors_[kBlockSize / kLaneCount] = {};
+  FloatVector exposure_terms_[kBlockSize / kLaneCount] = {};
 };
 
 /// Multiplies each of `block_count` blocks by `lane_ramp` and by one element of `block_ramp`.

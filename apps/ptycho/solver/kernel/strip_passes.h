@@ -139,7 +139,7 @@ const Pixel* get_band_pixels(const SimdPlan& plan, const Pixel* frame, size_t ba
   }
 }
 
-inline float accumulate_gradients(const SimdPlan& plan, const FrameOperands& operands) {
+inline FrameFit project_frame(const SimdPlan& plan, const FrameOperands& operands, float amplitude_scale) {
   const size_t height = plan.vertical.size;
   const size_t width = plan.horizontal.size;
   for (size_t mode = 0; mode < plan.mode_count; ++mode) {
@@ -147,7 +147,7 @@ inline float accumulate_gradients(const SimdPlan& plan, const FrameOperands& ope
                       get_wave(plan, mode));
     transform_strips<kForward>(plan, get_wave(plan, mode));
   }
-  ModulusProjection projection(height * width, operands.object_quantization.scale);
+  ModulusProjection projection(height * width, operands.object_quantization.scale, amplitude_scale);
   const size_t output_mode_count = operands.has_output() ? plan.mode_count : 0;
   ComplexBlock* spectra = get_spectra(plan);
   for (size_t band = 0; band < plan.vertical.block_count; ++band) {
@@ -160,7 +160,11 @@ inline float accumulate_gradients(const SimdPlan& plan, const FrameOperands& ope
     for (size_t mode = output_mode_count; mode-- > 0;)
       transform_band_backward(plan, spectra + mode * width, band, get_wave(plan, mode));
   }
-  if (!operands.has_output()) return projection.get_error();
+  return projection.get_fit();
+}
+
+inline void write_terms(const SimdPlan& plan, const FrameOperands& operands) {
+  const size_t height = plan.vertical.size;
   for (size_t mode = 0; mode < plan.mode_count; ++mode)
     transform_strips<kBackward>(plan, get_wave(plan, mode));
   const TermWriter writer(plan, operands);
@@ -168,7 +172,6 @@ inline float accumulate_gradients(const SimdPlan& plan, const FrameOperands& ope
     writer.write_row(row, row + 1 < height ? row + 1 : 0,
                      {get_wave(plan, 0) + row, get_strip_stride(plan), get_mode_stride(plan)});
   }
-  return projection.get_error();
 }
 
 /// Calls `visit(index in ProbeLayout, block)` for each block of the first mode's wave.
@@ -207,7 +210,7 @@ inline void compute_shifted_mode(const SimdPlan& plan, const ComplexBlock* spect
   visit_wave_blocks(plan, [&](size_t index, const ComplexBlock& block) { copy_block(block, mode[index]); });
 }
 
-constexpr SimdPasses kPasses{get_scratch_block_count, accumulate_gradients, compute_spectrum,
+constexpr SimdPasses kPasses{get_scratch_block_count, project_frame, write_terms, compute_spectrum,
                              compute_shifted_mode};
 
 }  // namespace strip

@@ -205,17 +205,21 @@ void project_tile(const SimdPlan& plan, size_t tile, const Pixel* pixels, Modulu
     transform_tile_backward(spectra + mode * kBlockSize, get_wave(plan, mode) + tile);
 }
 
-inline float accumulate_gradients(const SimdPlan& plan, const FrameOperands& operands) {
+inline FrameFit project_frame(const SimdPlan& plan, const FrameOperands& operands, float amplitude_scale) {
   sweep_forward(plan, plan.mode_count, [&](auto radix, size_t mode, size_t row, ComplexBlock* blocks) {
     run_exit_wave_pass<decltype(radix)::value>(
         plan, operands.object, operands.probe + get_probe_row_index(plan, mode, 0), row, blocks);
   });
-  ModulusProjection projection(plan.vertical.size * plan.horizontal.size, operands.object_quantization.scale);
+  ModulusProjection projection(plan.vertical.size * plan.horizontal.size, operands.object_quantization.scale,
+                               amplitude_scale);
   dispatch_pixels(operands, [&](const auto* pixels) {
     for (size_t tile = 0; tile < get_tile_count(plan); ++tile)
       project_tile(plan, tile, pixels + tile * kBlockSize * kBlockSize, projection);
   });
-  if (!operands.has_output()) return projection.get_error();
+  return projection.get_fit();
+}
+
+inline void write_terms(const SimdPlan& plan, const FrameOperands& operands) {
   const TermWriter writer(plan, operands);
   sweep_backward(plan, plan.mode_count, [&](auto radix, size_t row, ComplexBlock* blocks) {
     for (size_t mode = 0; mode < plan.mode_count; ++mode) {
@@ -224,7 +228,6 @@ inline float accumulate_gradients(const SimdPlan& plan, const FrameOperands& ope
     }
     writer.write_row(row, get_next_row(plan, row), {blocks, 1, kRowsStride});
   });
-  return projection.get_error();
 }
 
 inline void compute_spectrum(const SimdPlan& plan, const ComplexBlock* mode, ComplexBlock* spectrum) {
@@ -252,7 +255,7 @@ inline void compute_shifted_mode(const SimdPlan& plan, const ComplexBlock* spect
   });
 }
 
-constexpr SimdPasses kPasses{get_scratch_block_count, accumulate_gradients, compute_spectrum,
+constexpr SimdPasses kPasses{get_scratch_block_count, project_frame, write_terms, compute_spectrum,
                              compute_shifted_mode};
 
 }  // namespace tiled

@@ -92,11 +92,11 @@ std::string describe_cause(const FitQuality& fit, const ScanModel& model,
 }  // namespace
 
 bool FitQuality::needs_validation(uint32_t round_count) const {
-  return error_scale.get_unexplained_fraction(error) > kMaximumTrustedFraction ||
+  return error_scale.get_unexplained_fraction(get_fitted_error()) > kMaximumTrustedFraction ||
          coverage < kMinimumCoverage ||
          (round_count >= kMinimumScaleCheckRoundCount &&
           (is_curvature_reversed || error_scale.is_dominated_by_noise() ||
-           error > kMaximumNoiseRatio * error_scale.noise_floor ||
+           get_fitted_error() > kMaximumNoiseRatio * error_scale.noise_floor ||
            !is_within_ratio(coverage / given_coverage.value_or(coverage), kCoverageTolerance)));
 }
 
@@ -121,17 +121,24 @@ std::vector<std::string> diagnose_fit(const FitQuality& fit, const ScanModel& mo
   std::vector<std::string> warnings;
   const Validation validation = model.validation.value_or(Validation{});
   std::string symptom;
-  if (!fit.error_scale.is_good_fit(fit.error)) {
+  if (!fit.error_scale.is_good_fit(fit.get_fitted_error())) {
     symptom =
         fmt::format("its error is {:.3g}, where noise alone gives {:.3g} and a featureless object {:.3g}",
-                    fit.error, fit.error_scale.noise_floor, fit.error_scale.featureless_error);
+                    fit.get_fitted_error(), fit.error_scale.noise_floor, fit.error_scale.featureless_error);
   } else if (validation.unexplained_fraction > kMaximumHeldOutFraction) {
-    symptom = fmt::format("its error is {:.3g}, but {:.3g} for frames that a trial held out", fit.error,
-                          validation.held_out_error);
+    symptom = fmt::format("its error is {:.3g}, but {:.3g} for frames that a trial held out",
+                          fit.get_fitted_error(), validation.held_out_error);
   }
   if (!symptom.empty()) {
     warnings.push_back(fmt::format("the fit is poor, so the image is unreliable: {}. {}", symptom,
                                    describe_cause(fit, model, parameters)));
+  }
+  if (const std::optional<ExposureSummary> exposures = fit.exposures) {
+    warnings.push_back(fmt::format(
+        "the exposure varies: {} frames have from {:.3g} to {:.3g} times the intensity that their neighbours "
+        "predict. The image allows for that, with an error of {:.3g}; the reported error does not. A slow "
+        "change of the beam looks like absorption, and can remain in the image's amplitude",
+        exposures->frame_count, exposures->minimum, exposures->maximum, exposures->error));
   }
   if (validation.better_axes) warnings.push_back(describe_axes(model, parameters.axis_convention));
   if (model.placement.position_scale != 1) warnings.push_back(describe_scale(model.placement.position_scale));

@@ -6,6 +6,14 @@
 
 namespace lockstep::ptycho {
 
+/// The frames whose intensity differs from the model's by more than the tolerance of frame_exposure.h.
+struct ExposureSummary {
+  uint64_t frame_count = 0;
+  double minimum = 1;  ///< Relative to the model, like `maximum`.
+  double maximum = 1;
+  double error = 0;  ///< Of all frames, with these exposures.
+};
+
 /// What is known about a reconstruction without a trial. Equal on all ranks.
 struct FitQuality {
   double error = 0;
@@ -15,6 +23,11 @@ struct FitQuality {
   std::optional<double> given_coverage;
   /// Whether the rounds reversed the curvature of the given probe, which compensates for a negated axis.
   bool is_curvature_reversed = false;
+  std::optional<double> round_error;  ///< Of one of the last rounds, which includes the exposures.
+  std::optional<ExposureSummary> exposures;
+
+  /// Returns the error by which the image is judged.
+  double get_fitted_error() const { return exposures ? exposures->error : error; }
 
   /// Whether noise does not explain the error, a small probe lets the frames fit independently, or the probe
   /// has another size or curvature than the given one. At a low dose, a low error proves nothing.

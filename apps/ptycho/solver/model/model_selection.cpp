@@ -265,7 +265,8 @@ Result<ProbeChoice> validate_model(Gang& gang, const TrialSample& sample, const 
     // Either the axes or the probe are wrong, and only the absorption is evidence against the axes.
     LOCKSTEP_ASSIGN_OR_RETURN(const PhaseSign sign, measure_phase_sign(*best.better_axes));
     const bool is_negated = best.better_axes == negate_both_axes({});
-    const bool needs_restart = is_accepted || (is_negated && !fit.error_scale.is_good_fit(fit.error));
+    const bool needs_restart =
+        is_accepted || (is_negated && !fit.error_scale.is_good_fit(fit.get_fitted_error()));
     is_accepted = sign == PhaseSign::kConfirmed && (is_accepted || is_negated);
     if (needs_restart && !is_accepted) {
       probe_choice = ProbeChoice::kTwin;

@@ -59,6 +59,8 @@ Result<std::vector<TrialResult>> run_trials(Gang& gang, const TrialSample& sampl
                                            sample.frames, {options.placement, options.mode_count}));
   // No file holds a trial, so its errors can all be those of the interpolated object.
   state.rule.first_shifting_round = UINT32_MAX;
+  // A fitted exposure would hide a part of a wrong model's error.
+  state.rule.first_exposure_round = UINT32_MAX;
   state.held_out_frame_count = sample.node_held_out_count;
   LOCKSTEP_ASSIGN_OR_RETURN(Reconstruction reconstruction,
                             Reconstruction::create(gang.communicator(), state));

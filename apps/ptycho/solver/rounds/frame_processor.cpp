@@ -1,5 +1,6 @@
 #include "ptycho/solver/rounds/frame_processor.h"
 
+#include "ptycho/solver/kernel/frame_exposure.h"
 #include "ptycho/solver/rounds/position_refinement.h"
 
 namespace lockstep::ptycho {
@@ -16,6 +17,7 @@ PassOptions make_pass_options(const UpdateRule& rule, uint32_t round, bool compu
   return {.computes_probe_gradient = rule.is_probe_round(round),
           .refines_positions = computes_weights && rule.can_refine_positions(round),
           .avoids_wrapping = round >= rule.first_shifting_round / 2,
+          .fits_exposures = round >= rule.first_exposure_round,
           .shifts_probe = rule.shifts_probe(round)};
 }
 
@@ -56,6 +58,8 @@ float FrameProcessor::process_frame(size_t frame_index, std::span<int32_t> objec
   if (options_.computes_object_gradient && !is_held_out)
     operands.object_sums = state_->region.get_view(object_sums, area);
   if (options_.computes_probe_gradient && !is_held_out) operands.probe_sums = probe_sums.data();
+  if (options_.fits_exposures) operands.total_intensity = get_total_intensity(frame_index);
+  operands.exposure = &exposure_;
   float error = 0;
   if (options_.refines_positions) {
     Position term;
@@ -72,6 +76,16 @@ float FrameProcessor::process_frame(size_t frame_index, std::span<int32_t> objec
     error = interpolating_kernel_->accumulate_gradients(fraction, operands);
   }
   return !state_->held_out_frame_count || is_held_out != options_.measures_fitted_frames ? error : 0;
+}
+
+float FrameProcessor::get_total_intensity(size_t frame_index) {
+  const NodeFrames& frames = state_->frames;
+  total_intensities_.resize(frames.get_held_positions().size());
+  std::optional<float>& total = total_intensities_[frame_index];
+  if (!total)
+    total = sum_frame_intensity(frames.get_pixels(frame_index), frames.scan.pixel_type,
+                                frames.scan.frame_shape.pixel_count());
+  return *total;
 }
 
 }  // namespace lockstep::ptycho

@@ -13,6 +13,7 @@ struct PassOptions {
   bool computes_probe_gradient = true;
   bool refines_positions = false;  ///< Computes NodeState::next_corrections.
   bool avoids_wrapping = false;    ///< As in compute_next_correction.
+  bool fits_exposures = false;     ///< As in frame_exposure.h.
   /// Models a position's fraction as the result file does, instead of interpolating the object. It excludes
   /// the probe's gradient and refinement.
   bool shifts_probe = false;
@@ -35,14 +36,20 @@ class FrameProcessor {
   /// Adds the frame's terms to `object_sums` and `probe_sums`, and returns its error. Without the probe's
   /// gradient it does not access `probe_sums`, which may be in an allreduce.
   float process_frame(size_t frame_index, std::span<int32_t> object_sums, std::span<SumBlock> probe_sums);
+  /// Of the latest frame, as in FrameOperands.
+  float get_exposure() const { return exposure_; }
 
  private:
+  float get_total_intensity(size_t frame_index);
+
   const NodeState* state_;
   std::unique_ptr<FrameKernel> kernel_;
   std::optional<InterpolatingKernel> interpolating_kernel_;  ///< Unless all positions are whole.
   ProbeShifter probe_shifter_;
   PassOptions options_;
   std::vector<BeamRow> beam_rows_;
+  std::vector<std::optional<float>> total_intensities_;  ///< Of the held frames that needed one.
+  float exposure_ = 1;
 };
 
 }  // namespace lockstep::ptycho

@@ -24,7 +24,7 @@ constexpr uint32_t kMinimumProbeStepCount = 75;
 // journal/decisions/solver-interpolation.md has the measurements behind these values.
 
 /// An extended model has several modes or refined positions. Rarer steps cause bursts of the error, and a
-/// step in every round would be stale.
+/// step in every round needs synchronous rounds.
 constexpr uint32_t kMinimumExtendedProbeInterval = 2;
 constexpr uint32_t kMaximumExtendedProbeInterval = 3;
 constexpr uint32_t kMinimumExtendedProbeStepCount = 100;
@@ -33,7 +33,7 @@ constexpr float kExtendedVelocityInterval = 2.5f;
 constexpr uint32_t kPipelinedPositionInterval = 4;
 /// The last rounds shift the probe, but at most one in kRoundsPerShiftingRound.
 constexpr uint32_t kShiftingRoundCount = 10;
-constexpr uint32_t kRoundsPerShiftingRound = 5;
+constexpr uint32_t kRoundsPerShiftingRound = 10;
 
 bool is_extended_model(const ScanModel& model) {
   return model.mode_count > 1 || model.placement.position_mode == PositionMode::kRefined;
@@ -42,19 +42,29 @@ bool is_extended_model(const ScanModel& model) {
 uint32_t select_probe_interval(const SolverParameters& parameters, const ScanModel& model) {
   if (!is_extended_model(model))
     return std::clamp(parameters.round_count / kMinimumProbeStepCount, 1u, kDefaultProbeInterval);
-  if (parameters.schedule.mode == UpdateMode::kSynchronous) return 1;
   // An estimated probe needs more steps.
-  if (model.normalized_defocus) return kMinimumExtendedProbeInterval;
-  return std::clamp(parameters.round_count / kMinimumExtendedProbeStepCount, kMinimumExtendedProbeInterval,
-                    kMaximumExtendedProbeInterval);
+  const uint32_t maximum =
+      model.normalized_defocus ? kMinimumExtendedProbeInterval : kMaximumExtendedProbeInterval;
+  return std::min(parameters.round_count / kMinimumExtendedProbeStepCount, maximum);
+}
+
+/// Returns the user's schedule with a probe_interval.
+UpdateSchedule complete_schedule(const SolverParameters& parameters, const ScanModel& model) {
+  UpdateSchedule schedule = parameters.schedule;
+  if (schedule.probe_interval) return schedule;
+  schedule.probe_interval = select_probe_interval(parameters, model);
+  if (is_extended_model(model) &&
+      (schedule.mode == UpdateMode::kSynchronous || *schedule.probe_interval < kMinimumExtendedProbeInterval))
+    return {.mode = UpdateMode::kSynchronous, .probe_interval = 1};
+  return schedule;
 }
 
 }  // namespace
 
 UpdateRule make_update_rule(const SolverParameters& parameters, const ScanModel& model) {
-  const UpdateSchedule& schedule = parameters.schedule;
+  const UpdateSchedule schedule = complete_schedule(parameters, model);
   const uint32_t object_delay = schedule.get_object_delay();
-  const uint32_t probe_interval = schedule.probe_interval.value_or(select_probe_interval(parameters, model));
+  const uint32_t probe_interval = *schedule.probe_interval;
   UpdateRule rule{.round_count = parameters.round_count,
                   .object_delay = object_delay,
                   .probe_interval = probe_interval,

@@ -34,6 +34,8 @@ struct UpdateRule {
   /// From this round, a position's fraction is a Fourier shift of the probe, as in the result file. These
   /// rounds change only the object. The error after the last round counts as round `round_count`.
   uint32_t first_shifting_round = UINT32_MAX;
+  /// In earlier rounds the object lacks a part of its absorption, which the exposures would replace.
+  uint32_t first_exposure_round = 30;
   StepGains object_gains;
   StepGains probe_gains;
 

@@ -19,6 +19,8 @@ constexpr double kMinimumConcentrationRatio = 0.1;
 constexpr double kMinimumGradualFraction = 0.75;
 /// Consecutive frames with fewer abrupt borders can be the irregular border of an opaque area.
 constexpr int64_t kMinimumAbruptCount = 4;
+/// Random faults can be adjacent up to this count, and their patterns can differ as at the edge of a hole.
+constexpr size_t kMaximumFaultFrameCount = 4;
 
 bool is_candidate(const FrameSummary& frame) { return frame.frame_class != FrameClass::kRegular; }
 
@@ -53,6 +55,7 @@ class RegionAnalysis {
       : frames_(frames),
         index_(collect_positions(frames), std::max(shape.height, shape.width) / 2.0),
         median_distance_(compute_regular_median([](const auto& frame) { return frame.pattern_distance; })),
+        median_total_(compute_regular_median([](const auto& frame) { return frame.total; })),
         median_concentration_(compute_regular_median(
             [](const auto& frame) { return frame.total > 0 ? frame.signal / frame.total : 0; })) {}
 
@@ -148,6 +151,17 @@ class RegionAnalysis {
     return vote_sum > 0;
   }
 
+  /// Returns whether a regular frame at the border is brighter than most. Adjacent frames overlap, so some of
+  /// them see a part of a hole.
+  bool has_brighter_neighbour(const Region& region) const {
+    return std::ranges::any_of(region, [&](const RegionMember& member) {
+      return std::ranges::any_of(member.neighbours, [&](std::optional<uint32_t> neighbour) {
+        return neighbour && !is_candidate(frames_[*neighbour]) &&
+               median_total_ < kAttenuatedFraction * frames_[*neighbour].total;
+      });
+    });
+  }
+
   /// Returns whether the total also rises before or behind most of the border. Another exposure is a single
   /// step.
   bool has_gradual_border(const Region& region) const {
@@ -172,7 +186,8 @@ class RegionAnalysis {
     for (const RegionMember& member : region) {
       if (is_corroborated(member)) peak_total = std::max(peak_total, member.frame->total);
     }
-    return has_partly_covered_border(region) || has_gradual_border(region) ? peak_total : 0;
+    const bool can_be_hole = region.size() > kMaximumFaultFrameCount || has_brighter_neighbour(region);
+    return (can_be_hole && has_partly_covered_border(region)) || has_gradual_border(region) ? peak_total : 0;
   }
 
   /// Returns the part of a blank or dim `region` towards which the signal decreases gradually. A loss of the
@@ -219,6 +234,7 @@ class RegionAnalysis {
   std::span<const FrameSummary> frames_;
   NeighbourIndex index_;
   double median_distance_;
+  double median_total_;
   double median_concentration_;
   std::set<uint64_t> opaque_frame_indices_;  ///< Of the blank frames that the sample explains.
 };
