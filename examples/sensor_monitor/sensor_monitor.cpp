@@ -51,18 +51,24 @@ Status check_reading(Gang& gang, ByteSpan record, SensorTotals& totals) {
 
 Status monitor_sensors(Gang& gang) {
   SensorTotals totals{};
-  if (gang.restored_round() > 0) {
+  uint64_t batch_count = 0;  // Round n reads batch n - 1.
+  const auto get_state = [&] {
+    return CheckpointState{.rank_state = encode_value(totals), .consumed_batch_counts = {batch_count}};
+  };
+  const auto restore_state = [&]() -> Status {
     LOCKSTEP_ASSIGN_OR_RETURN(const std::string state, gang.restore_rank_state());
     LOCKSTEP_ASSIGN_OR_RETURN(totals, decode_value<SensorTotals>(to_bytes(state)));
-  }
-  for (uint64_t batch_index = gang.get_restored_batch_count(0);; ++batch_index) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const std::optional<InputBatch> batch, gang.wait_for_batch(0, batch_index));
+    return {};
+  };
+  RoundIterator rounds(gang, {.get_state = get_state, .restore_state = restore_state});
+  while (true) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const std::optional<uint64_t> round, rounds.start_next_round());
+    batch_count = *round;
+    LOCKSTEP_ASSIGN_OR_RETURN(const std::optional<InputBatch> batch, gang.wait_for_batch(0, batch_count - 1));
     if (!batch) break;
-    LOCKSTEP_RETURN_IF_ERROR(gang.open_batch(0, batch_index)->visit_records([&](ByteSpan record) {
+    LOCKSTEP_RETURN_IF_ERROR(gang.open_batch(0, batch_count - 1)->visit_records([&](ByteSpan record) {
       return check_reading(gang, record, totals);
     }));
-    LOCKSTEP_RETURN_IF_ERROR(gang.save_checkpoint(
-        batch_index + 1, {.rank_state = encode_value(totals), .consumed_batch_counts = {batch_index + 1}}));
   }
   uint64_t reading_count = 0;
   for (const SensorTotal& total : totals) reading_count += total.count;

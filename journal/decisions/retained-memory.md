@@ -18,11 +18,16 @@ The next checkpoint is retained from the moment it is stored. Its commit can suc
 
 | Option | Result |
 |---|---|
-| Rotate writable buffers, and check the CRC-32C at the restore | No new pages, but it relies on the rank's discipline, and CRC-32C [cannot tell some states apart](checkpoint-files.md#torn-overwrites) |
-| Seal the files after the ranks have exited | The next attempt would wait for those exits, and the worker's own mappings block the seal |
-| A new, sealed file for each checkpoint | Chosen. The rank pays for new pages, and `CheckpointWriter` loses its buffer reuse |
+| Rotate mapped buffers, and check the CRC-32C at the restore | A stray pointer can change a mapping, and CRC-32C [cannot tell some states apart](checkpoint-files.md#torn-overwrites) |
+| Seal mapped files after the ranks have exited | The next attempt would wait for those exits, and the worker's own mappings block the seal |
+| A new, sealed file for each checkpoint | Built first, in the commit that added retained memory. The simplest, but its new pages cost more than the faster restore saved |
+| Two files that the rank fills with `write` and never maps, sealed when the attempt ends | Chosen |
 
-The file is filled with `write`, which neither clears pages nor builds page tables. `F_SEAL_FUTURE_WRITE` suffices for a file that was never mapped. `F_SEAL_WRITE` would wait for pinned pages on the worker's loop.
+Copying 50 MB on two cores of a virtual machine, median of 15: 37.5 ms into a new file and 9.1 ms to free it, 18.5 ms over an existing file, and 7.7 ms into a mapping.
+We had expected new pages to be negligible beside three replicas. But the copy is on every rank's critical path in every interval, and a restore happens once for each fault.
+
+`F_SEAL_FUTURE_WRITE` suffices for a file without a writable mapping, and takes effect at once. `F_SEAL_WRITE` would wait for pinned pages on the worker's loop.
+A rank overwrites a file only after the worker has answered a later checkpoint, and the worker drops the file before it answers.
 
 Node buffers of the collectives cannot be retained, because they are ranges of one large file and a seal covers a whole file. A retainable buffer is its own file. Each rank replaces its mapping in place by a
 private read-only one, and then `F_SEAL_WRITE` proves that no writable mapping is left. The page tables are rebuilt at the next access.
@@ -31,3 +36,20 @@ private read-only one, and then `F_SEAL_WRITE` proves that no writable mapping i
 
 A buffer records how many batches the node's ranks had seen, and a digest of their blocks. A retry waits for as many and compares. Once a checkpoint has consumed the first of them, their descriptions are gone, and
 the buffer is not found. A sliding window therefore gains nothing yet. It needs the worker to know that the restored checkpoint came from an attempt that held the buffer, and a call that drops a retired buffer.
+
+## Result
+
+`bench-recovery` as in [the manual](../../docs/performance/recovery.md), alternating with 9bbc7da on a loaded host, three runs with two killed workers each:
+
+| | 9bbc7da | Now |
+|---|---|---|
+| The slowest rank's restore | 0.19 to 0.41 s | 0.13 to 0.18 s |
+| From the kill to the first round | 0.25 to 0.52 s | 0.22 to 0.32 s |
+| Rank 0's time in six saves, with waits for commits | 0.30, 0.29, 0.25 s | 0.46, 0.37, 1.03 s |
+| Lost rounds | 1.6 to 2.7 s | 1.8 to 2.8 s |
+| Projected speed with a fault a minute | 80%, 89%, 85% | 83%, 85%, 68% |
+
+The noise exceeds any difference in the last row. Two of the six saves allocate a file now, and one did before.
+The gain is small here because a survivor already read its own replica from the page cache. It should be larger when that replica is elsewhere, and for decoded input; neither was timed.
+
+**What stands in the way** is the age of the acknowledged checkpoint, not the restart. A commit writes three replicas and waits for their fsyncs, and on one host all use one disk.

@@ -12,3 +12,5 @@ records between two loops would be repeated. The replacement is forced even if t
 `RoundIterator` holds the logic, and the callback form and Python's generator both call it. A loop that is left early saves nothing, so a retry repeats that round and leaves again.
 
 `HeaderTracker` remains for programs with their own loop in which only rank 0 restores. It replaces a rank's records only under the documented rule: those before its first communication, if the checkpoint has the same ones.
+A loop that writes a constant record and then learns its round from a broadcast breaks that rule unknowingly, and lost one record in each retry. The tracker now sees the same records follow a checkpoint,
+and fails the retry. It cannot see that if no attempt completes a round after its own first checkpoint.

@@ -26,12 +26,17 @@ class HeaderTracker {
  private:
   void end_header();
   Status discard_repeated_header();
+  Status make_ambiguity_error() const;
 
   OutputWriter& output_;
   const RuntimeCommunicator& communicator_;
   const CheckpointAnnotations& annotations_;
   uint64_t initial_communication_count_;
   std::optional<uint64_t> header_crc64_;
+  std::optional<uint64_t> saved_communication_count_;  ///< At the latest checkpoint.
+  std::optional<uint64_t> round_start_crc64_;  ///< Of the records between it and the next communication.
+  bool is_ambiguous_ = false;                  ///< Those have equalled the header.
+  bool has_replaced_header_ = false;
   bool is_header_finished_ = false;
   bool has_restored_ = false;
   bool has_unreported_repetition_ = false;  ///< The checkpoint does not say whether rank 0 resumes.

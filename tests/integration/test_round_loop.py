@@ -29,3 +29,12 @@ def test_misuse_fails_the_job_at_once(shared_cluster, mode, message):
     job = SubmittedJob(shared_cluster, "misuse_round_loop", mode, process_count=2)
     assert message in job.read_error()
     assert len(job.get_attempts()) == 1
+
+
+@pytest.mark.parametrize("failure_round", [0, 1, 2])
+def test_own_loop_does_not_lose_a_record_that_resembles_a_header(shared_cluster, failure_round):
+    job = SubmittedJob(shared_cluster, "write_before_learning_round", failure_round, process_count=2)
+    if failure_round == 0:
+        assert job.read_rows() == [(0,)] * 6
+    else:
+        assert "may be a header or a round's records; use iterate_rounds" in job.read_error()

@@ -50,11 +50,26 @@ Status misuse_round_loop(Gang& gang) {
   return mode == "second_loop" ? gang.iterate_rounds(loop, compute_round) : Status();
 }
 
+/// Each round writes a constant record before it gets its number from rank 0, which is killed after the round
+/// that the parameter names.
+Status write_before_learning_round(Gang& gang) {
+  uint64_t round = gang.rank() == 0 ? gang.restored_round() : 0;
+  do {
+    LOCKSTEP_RETURN_IF_ERROR(write_numbers(gang, 0));
+    LOCKSTEP_RETURN_IF_ERROR(gang.communicator().broadcast(std::span(&++round, 1), /*root=*/0));
+    LOCKSTEP_RETURN_IF_ERROR(gang.save_checkpoint(round, {}));
+    LOCKSTEP_RETURN_IF_ERROR(gang.wait_for_checkpoint());
+    if (gang.rank() == 0 && std::cmp_equal(round, parse_number(gang.parameters()))) std::raise(SIGKILL);
+  } while (round < 3);
+  return {};
+}
+
 }  // namespace
 
 void register_round_loop_functions(FunctionRegistry& registry) {
   registry.gang_functions["write_around_rounds"] = write_around_rounds;
   registry.gang_functions["misuse_round_loop"] = misuse_round_loop;
+  registry.gang_functions["write_before_learning_round"] = write_before_learning_round;
 }
 
 }  // namespace lockstep::testing

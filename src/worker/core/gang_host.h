@@ -32,6 +32,8 @@ class GangHost {
 
   /// Creates the local ranks, which do not yet enter user code. Leads to handle_ranks_launched.
   virtual void launch_ranks() = 0;
+  /// Returns what launch_ranks is waiting for, or an empty string.
+  virtual std::string describe_launch_wait() const { return {}; }
   /// All ranks of the gang exist: lets the local ranks enter user code.
   virtual void start_ranks(proto::GangData data) = 0;
   /// GangMachine::get_batches() has further batches, a sealed input or the slots. Follows start_ranks.

@@ -121,9 +121,10 @@ std::optional<proto::Failure> GangMachine::detect_stall(const StallReport& repor
   if (state_ == State::kLaunching &&
       active_time >= kNodeLaunchTimeout + (has_launched ? get_connection_timeout() : Duration{})) {
     const uint32_t worker_id = launch_.nodes(topology_.node_index()).address().worker_id();
+    const std::string reason = has_launched ? "" : host_->describe_launch_wait();
     proto::Failure failure = make_infrastructure_failure(
-        make_error(ErrorCode::kDeadlineExceeded, "worker {} did not pass the start fence within {} s",
-                   worker_id, to_seconds(kNodeLaunchTimeout)));
+        make_error(ErrorCode::kDeadlineExceeded, "worker {} did not pass the start fence within {} s{}{}",
+                   worker_id, to_seconds(kNodeLaunchTimeout), reason.empty() ? "" : ": ", reason));
     failure.set_suspect_worker_id(worker_id);
     failure.mutable_cause()->set_kind(proto::AbortCause::KIND_LAUNCH_TIMEOUT);
     failure.mutable_cause()->set_peer_worker_id(worker_id);

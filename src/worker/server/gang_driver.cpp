@@ -69,6 +69,10 @@ class GangDriver final : public GangHost {
         });
   }
 
+  std::string describe_launch_wait() const override {
+    return launcher_ ? launcher_->describe_launch_wait() : "the program's files have not arrived";
+  }
+
   void start_ranks(proto::GangData data) override {
     end_phase("start_fence");
     data_.manifests = std::move(data);

@@ -30,6 +30,7 @@ class RankLauncher {
   /// Returns an error if the rank's peers cannot continue although it has exited with status 0.
   virtual Status check_successful_exit(uint32_t /*local_rank*/) const { return {}; }
   /// As in GangHost.
+  virtual std::string describe_launch_wait() const { return {}; }
   virtual bool is_rendezvous_blocked(uint32_t /*running_rank_count*/) { return false; }
 };
 

@@ -1,3 +1,4 @@
+#include "process/process_inspection.h"
 #include "worker/core/failure.h"
 #include "worker/server/library_front_ends.h"
 #include "worker/server/process_setup.h"
@@ -40,6 +41,14 @@ class TemplateLauncher final : public RankLauncher {
       start.add_environment(name + "=" + value);
     LOCKSTEP_ASSIGN_OR_RETURN(descriptors.emplace_back(), libraries_.create_pmi_socket(local_rank));
     return {};
+  }
+
+  std::string describe_launch_wait() const override {
+    if (!template_ || !template_->is_running()) return {};
+    const std::string wait_channel = read_wait_channel(template_->pid());
+    return fmt::format("the program (pid {}) is still loading its libraries and code, and {}",
+                       template_->pid(),
+                       wait_channel.empty() ? "is running" : "waits in the kernel function " + wait_channel);
   }
 
   bool is_rendezvous_blocked(uint32_t running_rank_count) override {

@@ -45,6 +45,7 @@ struct RecordingGangHost : GangHost {
   std::optional<uint32_t> find_stalled_connection(Duration, Duration) override { return stalled_node; }
   bool is_transferring(uint32_t /*local_rank*/) const override { return has_bytes_in_transit; }
   void launch_ranks() override { ++launch_count; }
+  std::string describe_launch_wait() const override { return "the program is loading"; }
   void start_ranks(proto::GangData gang_data) override { data = std::move(gang_data); }
   void complete_fence() override { ++completed_fence_count; }
   void store_blocks(bool /*is_output*/) override { ++store_count; }
