@@ -17,6 +17,8 @@ inline void add_library_options(CLI::App& command, std::map<std::string, std::st
   };
   add_option("--gpu-visibility", "LOCKSTEP_GPU_VISIBILITY", {"rank", "node"},
              "A rank sees its own GPUs (the default), or those of all ranks of its worker");
+  add_option("--collectives", "LOCKSTEP_COLLECTIVES", {"library", "lockstep"},
+             "Who runs the collectives of an MPI program: its library (the default), or Lockstep");
 }
 
 }  // namespace lockstep

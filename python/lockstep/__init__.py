@@ -22,6 +22,7 @@ from .errors import (
     UnavailableError,
 )
 from .gang import Checkpoint, Gang
+from .group import Group
 from .job import Job, JobOptions, Output
 from .shared_work import SharedWork
 from .stream import Stream, StreamWriter
@@ -42,6 +43,7 @@ __all__ = [
     "DeadlineExceededError",
     "FailedPreconditionError",
     "Gang",
+    "Group",
     "InvalidArgumentError",
     "Job",
     "JobFailedError",

@@ -1,7 +1,10 @@
 """What a user's solver and filter receive and return (docs/own-solver.md)."""
+import os
+import time
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from functools import cached_property
+from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -75,6 +78,12 @@ def convert_restored_array(index: int, restored: Array, values: Array) -> None:
     )
 
 
+def measure_process_age() -> float:
+    """Return the seconds since this process was forked."""
+    start_ticks = int(Path("/proc/self/stat").read_bytes().rpartition(b")")[2].split()[19])
+    return time.clock_gettime(time.CLOCK_BOOTTIME) - start_ticks / os.sysconf("SC_CLK_TCK")
+
+
 class Scan:
     """One rank's share of a screened scan. Valid until the solver returns."""
 
@@ -82,6 +91,7 @@ class Scan:
         self, gang: Gang, geometry: Geometry, metadata: dict[str, Any], options: dict[str, Any]
     ) -> None:
         self.gang = gang
+        self._startup_seconds = measure_process_age()  # Mostly the imports of a program.
         self._session = _ptycho.SolverSession(gang._context)
         share = self._session.describe_share()
         self.geometry = geometry
@@ -195,7 +205,8 @@ class Scan:
             row, column = np.add(self._region.origin, (rows.start, columns.start)).tolist()
             record = _ptycho.encode_object_patch(self.object_shape, row, column, image[rows, columns])
             self.gang._context.write_record(record, None)
-        self._session.write_output(positions, probe, error, list(map(float, solution.error_history)))
+        error_history = list(map(float, solution.error_history))
+        self._session.write_output(positions, probe, error, error_history, self._startup_seconds)
         self._has_solution = True
 
     def _set_region(self) -> None:

@@ -10,7 +10,7 @@ from . import _native
 from ._tensors import view_array
 
 Array = NDArray[Any]
-Reduction = Literal["sum", "product", "minimum", "maximum"]
+Reduction = Literal["sum", "product", "minimum", "maximum", "bitwise_and", "bitwise_or", "bitwise_xor"]
 Outcome = TypeVar("Outcome")
 
 
@@ -20,6 +20,11 @@ def view_input(values: ArrayLike) -> Array:
 
 def view_output(out: Array) -> Array:
     return view_array(out, is_output=True)
+
+
+def count_elements(array: Array, row_counts: ArrayLike) -> list[int]:
+    element_counts: list[int] = (np.asarray(row_counts) * int(np.prod(array.shape[1:]))).tolist()
+    return element_counts
 
 
 class Request:
@@ -133,6 +138,15 @@ class Collectives(Generic[Outcome]):
         array = self._convert_blocks(values)
         return self._exchange("reduce_scatter", array, out, array.shape[1:], reduction)
 
+    def reduce_scatter_v(
+        self, values: ArrayLike, counts: ArrayLike, reduction: Reduction = "sum", out: Array | None = None
+    ) -> Outcome:
+        """Give rank r the next counts[r] rows of the reduction. `counts` is equal on all ranks."""
+        array = np.ascontiguousarray(view_array(values))
+        shape = (int(np.asarray(counts)[self.rank]), *array.shape[1:])
+        element_counts = count_elements(array, counts)
+        return self._exchange("reduce_scatter_v", array, out, shape, reduction, 0, element_counts)
+
     def broadcast(self, values: Array, root: int = 0) -> Outcome:
         """Overwrite `values` with those of `root`."""
         return self._execute(_native.Collective("broadcast", out=view_output(values), root=root), values)
@@ -150,6 +164,21 @@ class Collectives(Generic[Outcome]):
         array = view_input(values)
         shape = (self.rank_count if self.rank == root else 0, *array.shape)
         return self._exchange("gather", array, out, shape, "sum", root)
+
+    def gather_v(
+        self, values: ArrayLike, counts: ArrayLike, root: int = 0, out: Array | None = None
+    ) -> Outcome:
+        """Like allgather_v, but only `root` gets the rows."""
+        array = np.ascontiguousarray(view_array(values))
+        shape = (int(np.sum(counts)) if self.rank == root else 0, *array.shape[1:])
+        return self._exchange("gather_v", array, out, shape, "sum", root, [], count_elements(array, counts))
+
+    def scatter_v(self, values: ArrayLike | None, counts: ArrayLike, out: Array, root: int = 0) -> Outcome:
+        """Fill `out` of rank r with the next counts[r] rows of `root`. `counts` is equal on all ranks."""
+        array = view_input(values) if self.rank == root and values is not None else None
+        rows = view_output(out)
+        collective = _native.Collective("scatter_v", array, rows, "sum", root, count_elements(rows, counts))
+        return self._execute(collective, out)
 
     def scatter(self, values: ArrayLike | None, out: Array, root: int = 0) -> Outcome:
         """Fill `out` of rank r with values[r] of `root`. The other ranks' `values` are ignored."""
@@ -192,7 +221,6 @@ class Collectives(Generic[Outcome]):
         self, kind: str, values: ArrayLike, sent_rows: ArrayLike, received_rows: ArrayLike, out: Array | None
     ) -> Outcome:
         array = np.ascontiguousarray(view_array(values))
-        row_size = int(np.prod(array.shape[1:]))
-        counts = [(np.asarray(rows) * row_size).tolist() for rows in (sent_rows, received_rows)]
+        counts = [count_elements(array, rows) for rows in (sent_rows, received_rows)]
         shape = (int(np.sum(received_rows)), *array.shape[1:])
         return self._exchange(kind, array, out, shape, "sum", 0, *counts)

@@ -17,8 +17,9 @@ from ._resumed_output import ResumedOutput
 from ._retained_arrays import RetainedArrays
 from ._serialization import deserialize_value, serialize_records, serialize_value
 from ._tensors import view_array
-from .collectives import Array, Collectives, Reduction, RegionArray, RegionPlan, Request
+from .collectives import Array, Reduction, RegionArray, RegionPlan, Request
 from .errors import FailedPreconditionError, InvalidArgumentError
+from .group import Group, GroupResources
 
 
 class Checkpoint(NamedTuple):
@@ -27,8 +28,6 @@ class Checkpoint(NamedTuple):
     rank_state: Any
 
 
-# Destroying a request waits for its peers, which would delay a failed rank's report.
-_abandoned_requests: list[Request] = []
 _open_gangs: list["Gang"] = []
 
 
@@ -37,31 +36,25 @@ def get_current_gang() -> "Gang | None":
     return _open_gangs[-1] if _open_gangs else None
 
 
-class Gang(Collectives[Array], InputBatches, RetainedArrays):
+class Gang(Group, InputBatches, RetainedArrays):
     """Valid until the gang function ends. Not thread-safe.
 
     `start` has the asynchronous form of each collective: gang.start.allreduce(values).wait().
     """
 
     def __init__(self, context: _native.Gang, is_forked: bool = True) -> None:
-        communicator = context.communicator
-        super().__init__(communicator.rank, communicator.rank_count, self._run_collective)
+        self._resumed_output = ResumedOutput(context, sys._getframe(1), is_forked)
+        super().__init__(context.communicator, GroupResources(self._resumed_output.handle_communication))
         RetainedArrays.__init__(self)
-        self.start = Collectives(self.rank, self.rank_count, self._start_collective)
         self.job_id = context.job_id
         self.attempt_number = context.attempt_number
-        self.node_index = communicator.node_index
-        self.node_count = communicator.node_count
-        self.local_rank = communicator.local_rank
-        self.local_rank_count = communicator.local_rank_count
-        self._handles: tuple[_native.Gang, _native.Communicator] | None = (context, communicator)
-        self._pending_requests: set[Request] = set()
+        self._open_context: _native.Gang | None = context
+        self._pending_requests = self._resources.pending_requests
         self._planned_patches: list[object] = []
         self._shared_state_buffer = io.BytesIO()
         self._rank_state_buffer = io.BytesIO()
         self._output_batch: list[Any] = []
         self._assigned_partitions: list[int] | None = None  # By map_gang's partitioner.
-        self._resumed_output = ResumedOutput(context, sys._getframe(1), is_forked)
 
     def __enter__(self) -> "Gang":
         _open_gangs.append(self)
@@ -78,8 +71,8 @@ class Gang(Collectives[Array], InputBatches, RetainedArrays):
             _open_gangs.remove(self)
             self._context.set_flush_callback(None)
             self._resumed_output.close()
-            _abandoned_requests.extend(self._pending_requests)
-            self._handles = None
+            self._resources.release_handles()
+            self._open_context = None
 
     def allocate_array(
         self, shape: int | Sequence[int], dtype: DTypeLike, *, is_node_shared: bool = False
@@ -207,7 +200,7 @@ class Gang(Collectives[Array], InputBatches, RetainedArrays):
         )
 
         def start_next_round() -> int | None:
-            self._get_handles()
+            self._check_open()
             return rounds.start_next_round()
 
         return iter(start_next_round, None)
@@ -313,30 +306,17 @@ class Gang(Collectives[Array], InputBatches, RetainedArrays):
             self._context.write_record(serialize_value(self._output_batch), None)
             self._output_batch.clear()
 
-    def _get_handles(self) -> tuple[_native.Gang, _native.Communicator]:
-        if self._handles is None:
+    def _check_open(self) -> _native.Gang:
+        if self._open_context is None:
             raise FailedPreconditionError("the gang function has ended")
-        return self._handles
+        return self._open_context
 
     @property
     def _context(self) -> _native.Gang:
-        return self._get_handles()[0]
-
-    @property
-    def _communicator(self) -> _native.Communicator:
-        return self._get_handles()[1]
-
-    def _run_collective(self, collective: _native.Collective, result: Array) -> Array:
-        self._resumed_output.handle_communication()
-        self._communicator.run(collective)
-        return result
+        return self._check_open()
 
     def _start_node_reduction(self, kind: str, values: Array, reduction: Reduction) -> Request:
         self._resumed_output.handle_communication()
         array = view_array(values, is_output=True)
         request = self._communicator.start_node_reduction(_native.Collective(kind, array, array, reduction))
         return Request(request, values, self._pending_requests)
-
-    def _start_collective(self, collective: _native.Collective, result: Array) -> Request:
-        self._resumed_output.handle_communication()
-        return Request(self._communicator.start(collective), result, self._pending_requests)

@@ -16,6 +16,7 @@ from ._open_gang import open_gang
 from ._tensors import view_array
 from .collectives import Array, Reduction, Request
 from .gang import Gang, get_current_gang
+from .group import Group
 
 __all__ = ["BACKEND_NAME"]
 
@@ -28,11 +29,10 @@ _REDUCTIONS: list[tuple[Any, Reduction]] = [
     (_Operator.PRODUCT, "product"),
     (_Operator.MIN, "minimum"),
     (_Operator.MAX, "maximum"),
+    (_Operator.BAND, "bitwise_and"),
+    (_Operator.BOR, "bitwise_or"),
+    (_Operator.BXOR, "bitwise_xor"),
 ]
-# The engine reduces these types only after a conversion.
-_WIDER_TYPES = {torch.float16: torch.float32, torch.bfloat16: torch.float32} | dict.fromkeys(
-    (torch.bool, torch.int8, torch.int16), torch.int32
-)
 
 
 class _Transfer(distributed.Work):  # type: ignore[misc]
@@ -75,8 +75,8 @@ def _get_only(tensors: Sequence[Any]) -> Any:
 def _view_contiguous(tensor: Tensor, is_reduced: bool = False) -> tuple[Array, Callable[[], object]]:
     """Return the elements for the engine, and a function that copies them back unless they are shared."""
     original = staged = tensor.detach()
-    if is_reduced and tensor.dtype in _WIDER_TYPES:
-        staged = staged.to(_WIDER_TYPES[tensor.dtype])
+    if is_reduced and tensor.dtype == torch.bool:
+        staged = staged.to(torch.int32)
     staged = staged.resolve_conj().resolve_neg().contiguous()
     return view_array(staged), lambda: staged is original or original.copy_(staged)
 
@@ -106,97 +106,96 @@ def _find_reduction(options: Any) -> Reduction:
     for candidate, reduction in _REDUCTIONS:
         if operator is None or operator == candidate:
             return reduction
-    raise ValueError(f"the backend {BACKEND_NAME} reduces only with SUM, AVG, PRODUCT, MIN and MAX")
+    raise ValueError(f"the backend {BACKEND_NAME} does not support the reduction {operator}")
 
 
 class _ProcessGroup(distributed.ProcessGroup):  # type: ignore[misc]
     """The names and the arguments of the methods are PyTorch's."""
 
-    def __init__(self, gang: Gang) -> None:
-        super().__init__(gang.rank, gang.rank_count)
-        self._gang = gang
+    def __init__(self, group: Group) -> None:
+        super().__init__(group.rank, group.rank_count)
+        self._group = group
         self._group_name = self._group_description = ""
 
     def getBackendName(self) -> str:
         return BACKEND_NAME
 
     def barrier(self, opts: Any = None) -> Any:
-        self._gang.barrier()
+        self._group.barrier()
         return _complete_work([])
 
     def allreduce(self, tensors: Sequence[Tensor], opts: Any = None) -> Any:
         values, copy_back = _view_contiguous(_get_only(tensors), is_reduced=True)
-        self._apply_average(self._gang.allreduce(values, _find_reduction(opts), out=values), opts)
-        return _complete_work(tensors, copy_back)
+        self._group.allreduce(values, _find_reduction(opts), out=values)
+        return self._complete_reduction(tensors[0], copy_back, opts)
 
     def reduce(self, tensors: Sequence[Tensor], opts: Any) -> Any:
         values, copy_back = _view_contiguous(_get_only(tensors), is_reduced=True)
-        self._gang.reduce(values, opts.rootRank, _find_reduction(opts), out=values)
-        if self._gang.rank == opts.rootRank:
-            self._apply_average(values, opts)
-        return _complete_work(tensors, copy_back)
+        self._group.reduce(values, opts.rootRank, _find_reduction(opts), out=values)
+        is_root = self._group.rank == opts.rootRank
+        return self._complete_reduction(tensors[0], copy_back, opts) if is_root else _complete_work(tensors)
 
     def _reduce_scatter_base(self, output: Tensor, source: Tensor, opts: Any = None) -> Any:
         out, copy_back = _view_contiguous(output, is_reduced=True)
         values = _separate_arrays(_view_contiguous(source, is_reduced=True)[0], out)
-        blocks = values.reshape(self._gang.rank_count, out.size)
-        self._apply_average(self._gang.reduce_scatter(blocks, _find_reduction(opts), out), opts)
-        return _complete_work([output], copy_back)
+        blocks = values.reshape(self._group.rank_count, out.size)
+        self._group.reduce_scatter(blocks, _find_reduction(opts), out)
+        return self._complete_reduction(output, copy_back, opts)
 
     def reduce_scatter(self, outputs: Sequence[Tensor], sources: Sequence[Any], opts: Any = None) -> Any:
         return self._reduce_scatter_base(_get_only(outputs), _stack_tensors(_get_only(sources)), opts)
 
     def broadcast(self, tensors: Sequence[Tensor], opts: Any) -> Any:
         values, copy_back = _view_contiguous(_get_only(tensors))
-        self._gang.broadcast(values, opts.rootRank)
+        self._group.broadcast(values, opts.rootRank)
         return _complete_work(tensors, copy_back)
 
     def _allgather_base(self, output: Tensor, source: Tensor, opts: Any = None) -> Any:
         out, copy_back = _view_contiguous(output)
-        self._gang.allgather(_separate_arrays(_view_contiguous(source)[0], out), out)
+        self._group.allgather(_separate_arrays(_view_contiguous(source)[0], out), out)
         return _complete_work([output], copy_back)
 
     def allgather(self, outputs: Sequence[Any], sources: Sequence[Tensor], opts: Any = None) -> Any:
         out, counts, copy_back = _allocate_blocks(_get_only(outputs))
-        self._gang.allgather_v(_get_only(sources).reshape(-1), counts, out)
+        self._group.allgather_v(_get_only(sources).reshape(-1), counts, out)
         return _complete_work(outputs[0], copy_back)
 
     def gather(self, outputs: Sequence[Any], sources: Sequence[Tensor], opts: Any) -> Any:
-        if self._gang.rank != opts.rootRank:
-            self._gang.gather(_get_only(sources), opts.rootRank)
+        if self._group.rank != opts.rootRank:
+            self._group.gather(_get_only(sources), opts.rootRank)
             return _complete_work([])
         out, _, copy_back = _allocate_blocks(_get_only(outputs))
-        self._gang.gather(_get_only(sources), opts.rootRank, out)
+        self._group.gather(_get_only(sources), opts.rootRank, out)
         return _complete_work(outputs[0], copy_back)
 
     def scatter(self, outputs: Sequence[Tensor], sources: Sequence[Any], opts: Any) -> Any:
         out, copy_back = _view_contiguous(_get_only(outputs))
-        values = _stack_tensors(_get_only(sources)) if self._gang.rank == opts.rootRank else None
-        self._gang.scatter(values, out, opts.rootRank)
+        values = _stack_tensors(_get_only(sources)) if self._group.rank == opts.rootRank else None
+        self._group.scatter(values, out, opts.rootRank)
         return _complete_work(outputs, copy_back)
 
     def alltoall_base(
         self, output: Tensor, source: Tensor, output_counts: list[int], counts: list[int], opts: Any = None
     ) -> Any:
         out, copy_back = _view_contiguous(output)
-        rank_count = self._gang.rank_count
+        rank_count = self._group.rank_count
         send_counts = counts or [len(source) // rank_count] * rank_count
         receive_counts = output_counts or [len(out) // rank_count] * rank_count
-        self._gang.all_to_all_v(source, send_counts, receive_counts, out)
+        self._group.all_to_all_v(source, send_counts, receive_counts, out)
         return _complete_work([output], copy_back)
 
     def alltoall(self, outputs: Sequence[Tensor], sources: Sequence[Tensor], opts: Any = None) -> Any:
         values = torch.cat([source.detach().reshape(-1) for source in sources])
         out, receive_counts, copy_back = _allocate_blocks(outputs)
-        self._gang.all_to_all_v(values, [source.numel() for source in sources], receive_counts, out)
+        self._group.all_to_all_v(values, [source.numel() for source in sources], receive_counts, out)
         return _complete_work(outputs, copy_back)
 
     def send(self, tensors: Sequence[Tensor], peer: int, tag: int) -> _Transfer:
-        return _Transfer(self._gang.start.send(_get_only(tensors), peer, tag))
+        return _Transfer(self._group.start.send(_get_only(tensors), peer, tag))
 
     def recv(self, tensors: Sequence[Tensor], peer: int, tag: int) -> _Transfer:
         out, copy_back = _view_contiguous(_get_only(tensors))
-        return _Transfer(self._gang.start.receive(out, peer, tag), copy_back)
+        return _Transfer(self._group.start.receive(out, peer, tag), copy_back)
 
     def recv_anysource(self, tensors: Sequence[Tensor], tag: int) -> _Transfer:
         raise ValueError(f"the backend {BACKEND_NAME} needs the rank of the sender in src")
@@ -218,9 +217,11 @@ class _ProcessGroup(distributed.ProcessGroup):  # type: ignore[misc]
     def group_desc(self) -> str:
         return self._group_description
 
-    def _apply_average(self, sums: Array, options: Any) -> None:
+    def _complete_reduction(self, tensor: Tensor, copy_back: Callable[[], object], options: Any) -> Any:
+        copy_back()
         if options is not None and getattr(options, "reduceOp", options) == _Operator.AVG:
-            np.divide(sums, self._gang.rank_count, sums, casting="unsafe")
+            tensor.detach().div_(self._group.rank_count)
+        return _complete_work([tensor])
 
 
 def _open_gang_until_exit() -> Gang:
@@ -236,18 +237,18 @@ def _open_gang_until_exit() -> Gang:
     return gang
 
 
-def _create_process_group(store: Any, rank: int, rank_count: int, timeout: timedelta) -> Any:
-    if distributed.is_initialized():  # The engine has one sequence of collectives, that of the whole gang.
-        return distributed.ProcessGroupGloo(store, rank, rank_count, timeout)
+def _create_process_group(options: Any, _: object) -> _ProcessGroup:
     gang = get_current_gang() or _open_gang_until_exit()
-    if (rank, rank_count) != (gang.rank, gang.rank_count):
-        raise ValueError(
-            f"init_process_group has rank {rank} and world_size {rank_count}, but this process is rank "
-            f"{gang.rank} of a gang of {gang.rank_count}"
-        )
-    return _ProcessGroup(gang)
+    # The list is empty for a group of all ranks.
+    ranks = options.global_ranks_in_group or list(range(options.group_size))
+    if ranks[options.group_rank] != gang.rank:
+        raise ValueError(f"rank {gang.rank} of the gang cannot be PyTorch's {ranks[options.group_rank]}")
+    is_whole_gang = not distributed.is_initialized() and len(ranks) == gang.rank_count
+    return _ProcessGroup(gang if is_whole_gang else gang.create_group(ranks))
 
 
 # PyTorch 1 has no parameter `devices`.
 _REGISTRATION_OPTIONS: dict[str, Any] = {} if torch.__version__.startswith("1.") else {"devices": ["cpu"]}
-distributed.Backend.register_backend(BACKEND_NAME, _create_process_group, **_REGISTRATION_OPTIONS)
+distributed.Backend.register_backend(
+    BACKEND_NAME, _create_process_group, extended_api=True, **_REGISTRATION_OPTIONS
+)

@@ -14,8 +14,11 @@ using RegionArguments = std::tuple<std::pair<int64_t, int64_t>, int64_t, py::dty
 constexpr std::string_view kKindNames[] = {
     "barrier", "allreduce", "reduce",     "reduce_scatter", "broadcast", "allgather", "allgather_v",
     "gather",  "scatter",   "all_to_all", "all_to_all_v",   "send",      "receive"};
-constexpr std::string_view kReductionNames[] = {"sum", "product", "minimum", "maximum"};
-constexpr std::string_view kDataTypeKinds = "uiuiuffcc";
+constexpr std::string_view kVariableKindNames[] = {"gather_v", "scatter_v", "reduce_scatter_v"};
+constexpr std::string_view kReductionNames[] = {"sum",         "product",    "minimum",    "maximum",
+                                                "bitwise_and", "bitwise_or", "bitwise_xor"};
+constexpr std::string_view kDataTypeKinds = "uiuiuffcciiufV";
+static_assert(kDataTypeKinds.size() == kDataTypeCount);
 
 template <typename Enumeration>
 Enumeration parse_name(std::span<const std::string_view> names, std::string_view name) {
@@ -25,16 +28,30 @@ Enumeration parse_name(std::span<const std::string_view> names, std::string_view
       py::str("{!r} is not one of {}").format(name, std::vector(names.begin(), names.end())));
 }
 
-DataType convert_data_type(const py::dtype& dtype) {
+CollectiveKind parse_kind(std::string_view name) {
+  const auto* match = std::ranges::find(kVariableKindNames, name);
+  if (match == std::end(kVariableKindNames)) return parse_name<CollectiveKind>(kKindNames, name);
+  return static_cast<CollectiveKind>(static_cast<int>(CollectiveKind::kGatherV) +
+                                     (match - kVariableKindNames));
+}
+
+std::optional<DataType> find_data_type(const py::dtype& dtype) {
+  // import_dlpack gives bfloat16 this structure.
+  if (dtype.kind() == 'V' && !py::make_tuple("bfloat16").equal(py::object(dtype.attr("names"))))
+    return std::nullopt;
   for (size_t index = 0; index < kDataTypeKinds.size(); ++index) {
     const auto type = static_cast<DataType>(index);
     if (dtype.kind() == kDataTypeKinds[index] &&
         std::cmp_equal(get_item_size(dtype), get_element_size(type)) && dtype.byteorder() != '>')
       return type;
   }
+  return std::nullopt;
+}
+
+DataType convert_data_type(const py::dtype& dtype) {
+  if (const std::optional<DataType> type = find_data_type(dtype)) return *type;
   throw py::type_error(
-      py::str(
-          "dtype {} is not supported; use uint8, a 32- or 64-bit integer or float, complex64 or complex128")
+      py::str("dtype {} is not supported; use an integer or float of up to 64 bits, complex64 or complex128")
           .format(dtype));
 }
 
@@ -48,7 +65,7 @@ class ArrayCollective {
         out_(std::move(out)),
         input_counts_(std::move(input_counts)),
         output_counts_(std::move(output_counts)),
-        collective_{.kind = parse_name<CollectiveKind>(kKindNames, kind),
+        collective_{.kind = parse_kind(kind),
                     .reduction = parse_name<Reduction>(kReductionNames, reduction),
                     .root = root,
                     .input_counts = input_counts_,
@@ -74,15 +91,17 @@ class ArrayCollective {
   }
 
   void set_data_type(const py::dtype& dtype) {
-    const bool is_reduction =
-        collective_.kind >= CollectiveKind::kAllreduce && collective_.kind <= CollectiveKind::kReduceScatter;
+    const bool is_reduction = (collective_.kind >= CollectiveKind::kAllreduce &&
+                               collective_.kind <= CollectiveKind::kReduceScatter) ||
+                              collective_.kind == CollectiveKind::kReduceScatterV;
     const bool is_numeric =
-        kDataTypeKinds.find(dtype.kind()) != std::string_view::npos && get_item_size(dtype) >= 4;
+        find_data_type(dtype).value_or(DataType::kByte) != DataType::kByte ||
+        (std::string_view("uifc").find(dtype.kind()) != std::string_view::npos && get_item_size(dtype) >= 4);
     if (is_reduction || is_numeric || dtype.attr("hasobject").cast<bool>()) {
       collective_.type = convert_data_type(dtype);
       return;
     }
-    // Other elements, such as uint16 pixels or structures, are moved as bytes.
+    // Other elements, such as booleans or structures, are moved as bytes.
     collective_.type_digest = compute_type_digest(dtype.attr("__str__")().cast<std::string>());
     for (uint64_t& count : input_counts_) count *= get_item_size(dtype);
     for (uint64_t& count : output_counts_) count *= get_item_size(dtype);
@@ -187,6 +206,11 @@ void bind_collectives(py::module_& module) {
       .def_property_readonly("node_count", &Communicator::node_count)
       .def_property_readonly("local_rank", &Communicator::local_rank)
       .def_property_readonly("local_rank_count", &Communicator::local_rank_count)
+      .def("split", wrap_method(&Communicator::split))
+      .def("create_group",
+           [](Communicator& communicator, const std::vector<uint32_t>& ranks) {
+             return call_without_gil([&] { return communicator.create_group(ranks); });
+           })
       .def("allocate_buffer", allocate_buffer)
       .def("set_stall_timeout", &Communicator::set_stall_timeout)
       .def("node_barrier", wrap_method(&Communicator::node_barrier))

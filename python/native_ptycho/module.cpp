@@ -52,11 +52,13 @@ void publish_previews(const SolverSession& session, const Array<Complex>& sample
 }
 
 void write_output(const SolverSession& session, const Array<double>& positions, const Array<Complex>& probe,
-                  double error, std::vector<double> error_history) {
+                  double error, std::vector<double> error_history, double startup_seconds) {
   const std::span frame_positions(reinterpret_cast<const Position*>(positions.data()),
                                   static_cast<size_t>(positions.size()) / 2);
-  const SolverResult summary{
-      .probe = convert_probe(probe), .error = error, .error_history = std::move(error_history)};
+  const SolverResult summary{.probe = convert_probe(probe),
+                             .error = error,
+                             .error_history = std::move(error_history),
+                             .phase_seconds = {{"setup", startup_seconds}}};
   call_without_gil([&] { return session.write_output(frame_positions, summary); });
 }
 

@@ -2,9 +2,11 @@
 
 #include <fcntl.h>
 
+#include "runtime/plain_rank.h"
 #include "runtime/rank_forker.h"
 #include "runtime/rank_runner.h"
 #include "runtime/task_runner.h"
+#include "runtime/user_function.h"
 
 namespace lockstep {
 namespace {
@@ -105,11 +107,18 @@ void serve_functions(const FunctionRegistry& registry) {
 }
 
 Status run_gang_function(const std::function<Status(Gang&)>& function) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::unique_ptr<RankHandle> shared_rank, open_rank_of_shared_library());
+  if (shared_rank) return shared_rank->close(call_user_function<Gang>(function, shared_rank->gang()));
   LOCKSTEP_ASSIGN_OR_RETURN(Work work, attach_plain_rank());
   return run_rank(work.channel, std::move(work.command), function, {.has_external_communication = true});
 }
 
 Result<std::unique_ptr<RankHandle>> open_gang() {
+  Result<std::unique_ptr<RankHandle>> shared_rank = open_rank_of_shared_library();
+  return !shared_rank.ok() || *shared_rank ? std::move(shared_rank) : open_plain_rank();
+}
+
+Result<std::unique_ptr<RankHandle>> open_plain_rank() {
   LOCKSTEP_ASSIGN_OR_RETURN(Work work, attach_plain_rank());
   return open_rank(std::move(work.channel), std::move(work.command), {.has_external_communication = true});
 }

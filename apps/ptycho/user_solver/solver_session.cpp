@@ -148,9 +148,11 @@ Status SolverSession::write_output(std::span<const Position> positions, SolverRe
   if (gang.rank() != 0) return {};
 
   summary.origin = state.scan.origin;
-  summary.phase_seconds = {{"input", to_seconds(state.input_end_time - state.start_time)},
-                           {"setup", to_seconds(state.setup_end_time - state.input_end_time)},
-                           {"compute", to_seconds(Clock::now() - state.setup_end_time)}};
+  const double startup_seconds = summary.phase_seconds["setup"];
+  summary.phase_seconds = {
+      {"input", to_seconds(state.input_end_time - state.start_time)},
+      {"setup", startup_seconds + to_seconds(state.setup_end_time - state.input_end_time)},
+      {"compute", to_seconds(Clock::now() - state.setup_end_time)}};
   return write_summary_records(*state.gang, summary, model, fit, parameters);
 }
 

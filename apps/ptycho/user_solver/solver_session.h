@@ -32,7 +32,8 @@ class SolverSession {
   Status publish_previews(const ComplexImage& sampled_object, const Probe& probe) const;
 
   /// Every rank calls it once, with the final `positions` of its frames. Writes all output records but the
-  /// object's patches. Only rank 0's `summary` is used: its probe, error and error_history.
+  /// object's patches. Only rank 0's `summary` is used: its probe, error and error_history, and the
+  /// seconds of its phase "setup" that preceded `create`.
   Status write_output(std::span<const Position> positions, SolverResult summary) const;
 
  private:

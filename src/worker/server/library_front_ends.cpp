@@ -14,6 +14,8 @@ namespace {
 
 static_assert(kPmiDescriptor == kRuntimeDescriptor + 1, "UserProcess::fork_process selects the number");
 
+constexpr char kInterposerName[] = "liblockstep_mpi.so";
+
 /// Whether MPI libraries need the PCI topology, to select the network adapter or GPU that is nearest to a
 /// rank.
 bool has_placement_sensitive_devices() {
@@ -105,7 +107,20 @@ Status LibraryFrontEnds::read_options() {
       rank_lists.push_back(rank.make_rank_environment()[kGpuVariable]);
     node_gpus_ = merge_gpu_lists(rank_lists);
   }
-  return {};
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const std::string collectives,
+      read_choice(launch_.environment, "LOCKSTEP_COLLECTIVES", {"library", "lockstep"}));
+  if (collectives == "library") return {};
+  if (launch_.machine.definition().program().uses_runtime()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--collectives lockstep applies to programs; a gang function calls Gang's collectives");
+  }
+  std::error_code error;
+  adapter_directory_ =
+      std::filesystem::read_symlink("/proc/self/exe", error).parent_path().parent_path() / "lib";
+  if (std::filesystem::exists(adapter_directory_ / kInterposerName, error)) return {};
+  return make_error(ErrorCode::kNotFound, "--collectives lockstep needs {} on the workers",
+                    (adapter_directory_ / kInterposerName).native());
 }
 
 Environment LibraryFrontEnds::make_node_environment() const {
@@ -116,6 +131,11 @@ Environment LibraryFrontEnds::make_node_environment() const {
                                                launch_.context.interface_name),
                          launch_.environment),
       pmix_.make_client_environment());
+  if (!adapter_directory_.empty()) {
+    std::string& libraries = environment["LD_PRELOAD"];
+    libraries += (libraries.empty() ? "" : ":") + (adapter_directory_ / kInterposerName).native();
+    environment["LOCKSTEP_RANK_LIBRARY"] = adapter_directory_ / "liblockstep_rank.so";
+  }
   environment["PMI_FD"] = std::to_string(kPmiDescriptor);
   // With these, MPI_Init in the process that forks the ranks reaches the worker, which names the mistake.
   environment["PMI_RANK"] = environment["PMIX_RANK"] = std::to_string(topology.first_local_rank());
@@ -149,9 +169,10 @@ Environment LibraryFrontEnds::make_start_environment() const {
 Result<FileDescriptor> LibraryFrontEnds::create_pmi_socket(uint32_t local_rank) {
   LOCKSTEP_CHECK(local_rank == pmi1_front_ends_.size());
   LOCKSTEP_ASSIGN_OR_RETURN(DescriptorPair sockets, create_socket_pair());
-  pmi1_front_ends_.emplace_back(launch_.context.loop, std::move(sockets.parent_end),
-                                launch_.ranks[local_rank], pmi1_options_,
-                                [this] { finalization_monitor_.start_checks(); });
+  pmi1_front_ends_.emplace_back(
+      launch_.context.loop, std::move(sockets.parent_end), launch_.ranks[local_rank], pmi1_options_,
+      Pmi1FrontEnd::Callbacks{.on_initialized = [this] { watch_all_links(); },
+                              .on_final_barrier = [this] { finalization_monitor_.start_checks(); }});
   return std::move(sockets.child_end);
 }
 
@@ -179,8 +200,17 @@ void LibraryFrontEnds::handle_pmix_connection() {
   if (!machine.is_active()) return;
   if (template_watcher_ && machine.state() == GangMachine::State::kLaunching)
     return reject_early_initialization();
+  watch_all_links();
   if (const Status status = pmix_.start_server(); !status.ok())
     machine.handle_failure(make_infrastructure_failure(status.with_context("start the PMIx server")));
+}
+
+// MPI may connect any two nodes, also without TCP. The gang of a plain program watches all from its start.
+void LibraryFrontEnds::watch_all_links() {
+  GangMachine& machine = launch_.machine;
+  for (uint32_t node_index = 0; machine.is_active() && node_index < machine.topology().node_count();
+       ++node_index)
+    machine.handle_link_requested(node_index);
 }
 
 void LibraryFrontEnds::reject_early_initialization() {

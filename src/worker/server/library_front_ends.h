@@ -35,11 +35,13 @@ class LibraryFrontEnds {
  private:
   Status read_options();
   void handle_pmix_connection();
+  void watch_all_links();
   void reject_early_initialization();
 
   const RankLaunch& launch_;
   std::string namespace_name_;
-  std::string node_gpus_;  ///< Empty unless each rank sees all of them.
+  std::filesystem::path adapter_directory_;  ///< Empty unless the ranks get the MPI interposer.
+  std::string node_gpus_;                    ///< Empty unless each rank sees all of them.
   TorchRendezvous torch_rendezvous_;
   PmixFrontEnd pmix_;
   Pmi1Session::Options pmi1_options_;

@@ -8,12 +8,12 @@
 namespace lockstep {
 
 Pmi1FrontEnd::Pmi1FrontEnd(EventLoop& loop, FileDescriptor socket, RankSession& rank,
-                           Pmi1Session::Options options, Callback on_final_barrier)
+                           Pmi1Session::Options options, Callbacks callbacks)
     : socket_(std::move(socket)),
       watcher_(loop, socket_.get()),
       rank_(rank),
       session_(std::move(options)),
-      on_final_barrier_(std::move(on_final_barrier)) {
+      callbacks_(std::move(callbacks)) {
   watcher_.watch_readable([this] { read_requests(); });
 }
 
@@ -40,11 +40,13 @@ void Pmi1FrontEnd::parse_requests() {
 }
 
 Status Pmi1FrontEnd::handle_request(std::string_view line) {
+  const bool was_initialized = is_initialized();
   LOCKSTEP_ASSIGN_OR_RETURN(const Pmi1Session::Response response, session_.handle_request(line));
+  if (is_initialized() && !was_initialized) callbacks_.on_initialized();
   if (response.fence_entries) {
     barrier_ = response.is_final_barrier ? Barrier::kFinal : Barrier::kOrdinary;
     rank_.enter_fence(*response.fence_entries, [this] { complete_barrier(); });
-    if (response.is_final_barrier) on_final_barrier_();
+    if (response.is_final_barrier) callbacks_.on_final_barrier();
   } else {
     send_reply(response.reply);
   }

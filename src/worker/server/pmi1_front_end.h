@@ -8,9 +8,13 @@ namespace lockstep {
 /// Serves one rank's PMI_FD, over which MPICH and its derivatives wire up.
 class Pmi1FrontEnd {
  public:
-  /// `on_final_barrier` is called when the rank begins to wait in the barrier of MPI_Finalize.
+  struct Callbacks {
+    Callback on_initialized;    ///< The rank has called MPI_Init.
+    Callback on_final_barrier;  ///< It begins to wait in the barrier of MPI_Finalize.
+  };
+
   Pmi1FrontEnd(EventLoop& loop, FileDescriptor socket, RankSession& rank, Pmi1Session::Options options,
-               Callback on_final_barrier);
+               Callbacks callbacks);
   Pmi1FrontEnd(const Pmi1FrontEnd&) = delete;
 
   bool is_initialized() const { return session_.is_initialized(); }
@@ -34,7 +38,7 @@ class Pmi1FrontEnd {
   DescriptorWatcher watcher_;
   RankSession& rank_;
   Pmi1Session session_;
-  Callback on_final_barrier_;
+  Callbacks callbacks_;
   Barrier barrier_ = Barrier::kNone;
   std::string unparsed_input_;
 };

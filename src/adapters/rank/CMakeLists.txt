@@ -1,0 +1,2 @@
+lockstep_add_adapter(lockstep_rank SHARED)
+target_link_libraries(lockstep_rank PRIVATE lockstep_runtime lockstep_common)
