@@ -17,7 +17,8 @@ A job that ends between its rename and its report leaves a verified file that th
 
 ## Rate
 
-Not measured on a quiet host yet.
+From the end of a scan to its verified file, with frames of 1028 x 512 pixels on 10 cores of a busy host: 18,776 frames in 8.5 s, which is 2.3 GB/s of pixels.
+Two runs on the overloaded host gave 1.3 and 1.2 GB/s. Not measured on a quiet host.
 
 ## Not built
 

@@ -27,6 +27,10 @@ The price is a merge that restores the order (`MessageMerger`, 90 lines), and th
 next 10 s instead of nothing. A failed spool gets the same treatment, so that 3% instead of half of the frames wait in its gateway's memory.
 A merely slow spool does not: the two gateways would take turns at being overloaded.
 
+Measured at 500 Hz with a high-water mark of 100,000, eight consecutive series and a primary that was paused and then killed: the later series lose 3% for 10 s,
+and keep their order and start messages. The loss is 0.96 to 1.05 s of frames, and was 0.97 s before, so there is no margin to the limit of 1 s.
+Both figures are corrected by hand for the first scan's duplicates, which the script counted as received.
+
 ## What the longer time alone did not fix
 
 With 12 pauses of 2 s in a series of 17,000 frames, 33 frames were still lost. The standby connects during the first pause, and then leaves at the
@@ -44,6 +48,11 @@ With packets above 1,400 bytes dropped, the primary's handshake succeeded and it
 | **Half-close the stalled connection, and use it as the probe** | An acknowledged FIN without the sender's own shows that small packets pass and data does not. Its arrival proves the repair, and saves what the sender's kernel holds |
 
 In three series of 60 frames after the fault, 2 frames were lost; 1 when the link dropped everything.
+
+## The ingest threads
+
+At 2 GB/s with `retain = "cropped"` (10 s, 10 cores, CPU time of each thread from `schedstat`), the gateway's busiest thread used 44 to 52% of a core in the runs
+without loss, and 40 to 49% before these changes. The sender's own libzmq thread used 66 to 81%. Nothing was optimised. At a load average of 100, both versions dropped frames.
 
 ## What remains
 

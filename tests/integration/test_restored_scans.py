@@ -72,9 +72,8 @@ def wait_for_scan(pipeline, series_number):
     return wait_until(get_outcome, timeout_seconds=60)
 
 
-@pytest.mark.parametrize("has_election", [False, True])
 def test_controller_that_survives_a_restore_finishes_the_scans_of_the_backup(
-    cluster, scan, detector, start_pipeline, tmp_path, has_election
+    cluster, scan, detector, start_pipeline, tmp_path
 ):
     pipeline = start_pipeline(positions=str(tmp_path / "{series}.csv"), idle_timeout=600)
     # Scan 1 waits for its position file. While scan 2 is solved, the gateway stops reporting both.
@@ -82,8 +81,6 @@ def test_controller_that_survives_a_restore_finishes_the_scans_of_the_backup(
     shutil.copy(scan.positions_path, tmp_path / "2.csv")
     detector.send_series(2)
     wait_for_scan(pipeline, 2)
-    if has_election:  # The leaders after the backup and after its restore then have the same epoch.
-        cluster.kill_node("coordinator-1")
     back_up_metadata(cluster)
     for series_number in (1, 3, 4):
         shutil.copy(scan.positions_path, tmp_path / f"{series_number}.csv")

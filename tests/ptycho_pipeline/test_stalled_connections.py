@@ -2,9 +2,12 @@
 
 import contextlib
 import multiprocessing
+import os
+import signal
 import socket
 import threading
 import time
+import types
 
 import cbor2
 import numpy as np
@@ -106,36 +109,39 @@ def test_stalled_frames_complete_a_scan_that_the_standby_has_ended(
     assert read_image(pipeline.wait_for_scans(1)[0]["result_file"]) == expected_image
 
 
-def send_series_on_request(connection, frames):
-    detector = ScriptedDetector(frames)
+def send_series_with_pauses(connection):
+    """Stop this process twice: with frames in its queue, and while the standby waits to disconnect."""
+    detector = ScriptedDetector(np.ones((300, 512, 512), np.uint16))
+    messages = []
+    push_socket, detector.socket = detector.socket, types.SimpleNamespace(send=messages.append)
+    detector.send_series(1, range(300))
     connection.send(detector.address)
     connection.recv()
-    detector.send_start(1)
-    start_time = time.monotonic()
-    for index in range(len(frames)):
-        detector.send_frames(1, [index])
-        time.sleep(max(0, start_time + index / 500 - time.monotonic()))
-    detector.send_end(1)
+    for index, message in enumerate(messages):
+        push_socket.send(message, copy=False)
+        if 150 < index < 200:
+            time.sleep(0.01)
+        if index in (100, 200):
+            os.kill(os.getpid(), signal.SIGSTOP)
     connection.recv()
 
 
 def test_paused_sender_loses_no_frame(shared_cluster, tmp_path):
     context = multiprocessing.get_context("spawn")
     connection, child_connection = context.Pipe()
-    frames = np.ones((3000, 16, 16), np.uint16)
-    sender = context.Process(target=send_series_on_request, args=(child_connection, frames), daemon=True)
+    sender = context.Process(target=send_series_with_pauses, args=(child_connection,), daemon=True)
     sender.start()
     pipeline = Pipeline(shared_cluster, tmp_path, {"detector": connection.recv(), "idle_timeout": 10})
     connection.send("start")
-    for _ in range(2):  # The standby is connected during the second pause, and must not close then.
-        time.sleep(0.7)
-        with pause_processes([sender.pid]):
-            time.sleep(2)
+    for _ in range(2):
+        os.waitid(os.P_PID, sender.pid, os.WSTOPPED)
+        time.sleep(2)  # The duration of the fault.
+        os.kill(sender.pid, signal.SIGCONT)
     wait_until(lambda: [scan["state"] for scan in pipeline.get_status()["scans"]] == ["stored"])
     shared_cluster.run("pipeline", "stop", pipeline.name)
     connection.send("exit")
     sender.join()
-    assert list_frame_counts(pipeline) == [len(frames)]
+    assert list_frame_counts(pipeline) == [300]
 
 
 def test_primary_keeps_a_pushed_position_source_after_a_slow_handshake(

@@ -5,4 +5,7 @@
 **Cause.** A leader's epoch is an etcd revision. The slow backup caused an election, and the leader after the restore got the same epoch. It took the services' old
 change cursors for its own, so they never saw another change. The coordinator's log showed `epoch=199` twice.
 
-**Fix.** A cursor's epoch also has the leader's random seed. **Test.** That test with `has_election`.
+**Fix.** A cursor's epoch also has the leader's random seed. A forced election did not repeat the fault on real processes, because other writes
+shift the revision by one or two.
+
+**Test.** `StorageCatalogTest.LeaderWithTheEpochOfAnEarlierOneDistrustsItsCursors`.
