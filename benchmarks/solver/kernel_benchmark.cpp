@@ -68,11 +68,14 @@ class NodeData {
       view.get_real_row(index / object.width)[index % object.width] = object.values[index].real();
       view.get_imaginary_row(index / object.width)[index % object.width] = object.values[index].imag();
     }
-    const std::vector<ComplexBlock> mode = convert_to_blocks(simulator.get_probe());
-    for (size_t index = 0; index < kMaximumModeCount; ++index)
-      probe_.insert(probe_.end(), mode.begin(), mode.end());
+    std::vector<ComplexBlock> mode = convert_to_blocks(simulator.get_probe());
     probe_amplitude_ =
         static_cast<float>(std::sqrt(compute_inner_product(mode, mode) / static_cast<double>(order.size())));
+    // The further modes are weak, so that the residual remains noise.
+    for (size_t index = 0; index < kMaximumModeCount; ++index) {
+      probe_.insert(probe_.end(), mode.begin(), mode.end());
+      for (float& value : get_block_values(std::span(mode))) value *= 0.1f;
+    }
     object_sums_.resize(object_.size());
     probe_sums_.resize(probe_.size());
   }
@@ -80,6 +83,8 @@ class NodeData {
   std::span<const ComplexBlock> get_probe(uint32_t mode_count) const {
     return std::span(probe_).first(probe_.size() / kMaximumModeCount * mode_count);
   }
+
+  float get_dark_intensity() const { return kDarkIntensityFraction * probe_amplitude_ * probe_amplitude_; }
 
   FrameOperands get_operands(size_t frame, bool has_probe_gradient) {
     const size_t offset = 2 * stride_ * static_cast<size_t>(positions_[frame].row) +
@@ -138,29 +143,31 @@ void add_kernel_variants(std::string_view name, KernelKind kind, const ScanSimul
   const auto nodes = std::make_shared<std::vector<NodeData>>(node_count, NodeData(simulator, kind));
   for (size_t index = 0; index < std::size(kWorkloads); ++index) {
     const Workload workload = kWorkloads[index];
-    const std::shared_ptr kernel = make_frame_kernel(kind, simulator.get_probe().shape, workload.mode_count);
-    const auto process_frames =
-        [=, interpolating_kernel = InterpolatingKernel(*kernel, kind, simulator.get_probe().shape),
-         shifter = ProbeShifter(*kernel)]() mutable {
-          std::ranges::rotate(*nodes, nodes->begin() + 1);
-          NodeData& node = nodes->front();
-          if (workload.fraction == Fraction::kShifted)
-            shifter.set_probe(node.get_probe(workload.mode_count), workload.mode_count);
-          double error = 0;
-          for (size_t frame = 0; frame < kFrameCount; ++frame) {
-            FrameOperands operands = node.get_operands(frame, workload.has_probe_gradient);
-            if (workload.fraction == Fraction::kShifted)
-              operands.probe = shifter.shift_probe(kFraction).data();
-            Position term;
-            const bool is_refined = workload.fraction == Fraction::kRefined;
-            error += is_refined || workload.fraction == Fraction::kInterpolated
-                         ? interpolating_kernel.accumulate_gradients(kFraction, operands,
-                                                                     is_refined ? &term : nullptr)
-                         : kernel->accumulate_gradients(operands);
-          }
-          if (expected_errors[index] == 0) expected_errors[index] = error;
-          LOCKSTEP_CHECK(std::abs(error / expected_errors[index] - 1) < kErrorTolerance);
-        };
+    const FrameShape shape = simulator.get_probe().shape;
+    const std::shared_ptr kernel = make_frame_kernel(kind, shape, workload.mode_count);
+    const auto process_frames = [=, interpolating_kernel = InterpolatingKernel(*kernel, kind, shape),
+                                 shifter = ProbeShifter(*kernel)]() mutable {
+      std::ranges::rotate(*nodes, nodes->begin() + 1);
+      NodeData& node = nodes->front();
+      if (workload.fraction == Fraction::kShifted)
+        shifter.set_probe(node.get_probe(workload.mode_count), workload.mode_count);
+      const std::vector<BeamRow> beam_rows =
+          find_beam_rows(node.get_probe(workload.mode_count), shape, node.get_dark_intensity());
+      double error = 0;
+      for (size_t frame = 0; frame < kFrameCount; ++frame) {
+        FrameOperands operands = node.get_operands(frame, workload.has_probe_gradient);
+        if (workload.fraction != Fraction::kShifted) operands.beam_rows = beam_rows.data();
+        if (workload.fraction == Fraction::kShifted) operands.probe = shifter.shift_probe(kFraction).data();
+        Position term;
+        const bool is_refined = workload.fraction == Fraction::kRefined;
+        error +=
+            is_refined || workload.fraction == Fraction::kInterpolated
+                ? interpolating_kernel.accumulate_gradients(kFraction, operands, is_refined ? &term : nullptr)
+                : kernel->accumulate_gradients(operands);
+      }
+      if (expected_errors[index] == 0) expected_errors[index] = error;
+      LOCKSTEP_CHECK(std::abs(error / expected_errors[index] - 1) < kErrorTolerance);
+    };
     variants.push_back({fmt::format("{}, {}", name, workload.name), process_frames});
   }
 }

@@ -75,6 +75,10 @@ inline float get_pixel_intensity(const void* pixels, PixelType type, size_t inde
 std::vector<ComplexBlock> convert_to_blocks(const Probe& probe);
 Probe convert_to_probe(std::span<const ComplexBlock> blocks, FrameShape shape);
 
+/// Of the probe's mean intensity. With the solver's quantization, the object's terms of such pixels nearly
+/// always round to 0.
+inline constexpr float kDarkIntensityFraction = 3e-4f;
+
 /// Returns the FrameOperands::beam_rows of `modes`. A beam includes every intensity above `dark_intensity`.
 std::vector<BeamRow> find_beam_rows(std::span<const ComplexBlock> modes, FrameShape shape,
                                     float dark_intensity);

@@ -20,6 +20,10 @@ constexpr double kRequiredAxesRatio = 0.7;
 /// The unexplained fraction up to which no other axes are tried. It is far below that of a poor fit, because
 /// an astigmatic probe can compensate for most of a mirrored axis.
 constexpr double kConclusiveFraction = 0.05;
+/// Other axes get a whole trial of a given probe only if this many rounds leave less than kScreeningRatio
+/// times the unexplained fraction of the input's axes.
+constexpr uint32_t kScreeningRoundCount = 10;
+constexpr double kScreeningRatio = 1.1;
 constexpr uint32_t kModeCounts[] = {1, 2, 3, 5};
 
 Validation make_validation(const TrialSample& sample, double error, std::optional<AxisMapping> better_axes) {
@@ -229,7 +233,21 @@ Result<ProbeChoice> validate_model(Gang& gang, const TrialSample& sample, const 
                                    const FitQuality& fit, ScanModel& model) {
   std::vector<Probe> probes(kAxisMappingCount);
   std::vector<double> errors(kAxisMappingCount, HUGE_VAL);
+  const auto screen_axes = [&](AxisMapping axes) -> Result<double> {
+    TrialOptions options{model.placement, model.mode_count, kScreeningRoundCount};
+    options.placement.axes = axes;
+    LOCKSTEP_ASSIGN_OR_RETURN(const TrialResult trial, run_trial(gang, sample, options, initial_probe));
+    return sample.error_scale.get_unexplained_fraction(trial.error);
+  };
+  std::optional<double> input_fraction;
   const auto compute_error = [&](AxisMapping axes) -> Result<double> {
+    if (axes != AxisMapping{}) {
+      if (!input_fraction) {
+        LOCKSTEP_ASSIGN_OR_RETURN(input_fraction, screen_axes({}));
+      }
+      LOCKSTEP_ASSIGN_OR_RETURN(const double fraction, screen_axes(axes));
+      if (fraction > kScreeningRatio * *input_fraction) return HUGE_VAL;
+    }
     TrialOptions options{model.placement, model.mode_count, kShortTrialRoundCount};
     options.placement.axes = axes;
     const auto get_probe = [&](size_t index) { return index == 0 ? initial_probe : final_probe; };

@@ -20,18 +20,21 @@ constexpr double kDescentStepRatios[] = {1.12, 1.04, 1.013};
 /// ratio.
 constexpr double kDescentTolerance = 1.05;
 constexpr double kRequiredErrorRatio = 0.9;
+/// The frames determine the stated scale if the first step in each direction raises the error by this ratio.
+constexpr double kMinimumStatedErrorIncrease = 1.01;
+/// Above this multiple of the noise floor, a trial's model causes most of its error, so a small relative
+/// increase can still be significant. Another scale must then lower the error to the second ratio.
+constexpr double kMaximumNoiseFloorRatio = 2;
+constexpr double kMaximumModelErrorRatio = 0.97;
 
 // journal/bugs/solver/uncorrected-geometry.md has the measurements behind these values, which apply at a low
 // dose.
 
 constexpr double kRequiredLowDoseErrorRatio = 0.97;
-/// The frames determine a scale if a change by this ratio in each direction raises the error by the second
-/// one. Other doses use kUncertainScaleRatio.
+/// The frames determine another scale if a change by this ratio in each direction raises the error by the
+/// second one.
 constexpr double kAlternativeScaleRatio = 1.25;
 constexpr double kMinimumErrorIncrease = 1.02;
-/// Above this multiple of the noise floor, a trial's model causes most of its error, so a small relative
-/// increase can still be significant.
-constexpr double kMaximumNoiseFloorRatio = 2;
 
 Probe multiply_defocus(const Gang& gang, const Probe& probe, double factor) {
   return gang.rank() == 0 ? propagate_probe(probe, (factor - 1) * measure_defocus(probe)) : probe;
@@ -74,16 +77,15 @@ class ScaleSearch {
     return estimate;
   }
 
-  /// Returns a clearly different scale that fits about as well as that of `estimate`, if there is one.
-  Result<std::optional<ScaleEstimate>> find_alternative_scale(const ScaleEstimate& estimate) const {
-    const double ratio =
-        sample_->error_scale.is_dominated_by_noise() ? kAlternativeScaleRatio : kUncertainScaleRatio;
+  /// Returns a scale that differs from that of `estimate` by `ratio`, if one has less than `error_ratio`
+  /// times its error.
+  Result<std::optional<ScaleEstimate>> find_alternative_scale(const ScaleEstimate& estimate, double ratio,
+                                                              double error_ratio) const {
     LOCKSTEP_ASSIGN_OR_RETURN(const ScaleEstimate control, multiply_scale(estimate, 1));
     LOCKSTEP_ASSIGN_OR_RETURN(ScaleEstimate larger, multiply_scale(estimate, ratio));
     LOCKSTEP_ASSIGN_OR_RETURN(ScaleEstimate smaller, multiply_scale(estimate, 1 / ratio));
     ScaleEstimate& best = larger.trial.error < smaller.trial.error ? larger : smaller;
-    if (best.trial.error >= kMinimumErrorIncrease * control.trial.error)
-      return std::optional<ScaleEstimate>();
+    if (best.trial.error >= error_ratio * control.trial.error) return std::optional<ScaleEstimate>();
     best.evidence = GeometryEvidence::kUndecided;
     return std::optional(std::move(best));
   }
@@ -93,17 +95,21 @@ class ScaleSearch {
   Result<ScaleEstimate> multiply_scale(const ScaleEstimate& estimate, double factor) const {
     ScaleEstimate result{estimate.position_scale * factor};
     if (!is_within_ratio(result.position_scale, kMaximumPositionScale)) return result;
+    // The error identifies the trial whose probe this one starts with, and is equal on all ranks.
+    const std::tuple key(estimate.position_scale, estimate.trial.error, factor);
+    if (const auto entry = results_.find(key); entry != results_.end()) return entry->second;
     TrialOptions options = options_;
     options.placement.position_scale = result.position_scale;
     const Probe probe = multiply_defocus(*gang_, estimate.trial.probe, factor);
     LOCKSTEP_ASSIGN_OR_RETURN(result.trial, run_trial(*gang_, *sample_, options, probe));
-    return result;
+    return results_[key] = std::move(result);
   }
 
  private:
   Gang* gang_;
   const TrialSample* sample_;
   TrialOptions options_;
+  mutable std::map<std::tuple<double, double, double>, ScaleEstimate> results_;
 };
 
 /// Returns a scale that short trials prefer.
@@ -133,8 +139,10 @@ Result<GeometryEvidence> confirm_scale(Gang& gang, const TrialSample& sample, co
     // scale.
     if (!is_within_ratio(estimate.position_scale, kMaximumPositionScale / kAlternativeScaleRatio))
       return GeometryEvidence::kNone;
-    LOCKSTEP_ASSIGN_OR_RETURN(const auto alternative,
-                              ScaleSearch(gang, sample, options).find_alternative_scale(estimate));
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        const auto alternative,
+        ScaleSearch(gang, sample, options)
+            .find_alternative_scale(estimate, kAlternativeScaleRatio, kMinimumErrorIncrease));
     if (alternative) return GeometryEvidence::kNone;
   }
   GeometryCandidate proposed{options.placement, {estimate.trial.probe}};
@@ -162,18 +170,13 @@ Result<std::optional<ScaleEstimate>> search_position_scale(Gang& gang, const Tri
     LOCKSTEP_ASSIGN_OR_RETURN(estimate->evidence, confirm_scale(gang, sample, options, probe, *estimate));
     if (estimate->evidence != GeometryEvidence::kNone) return estimate;
   }
-  if (!sample.error_scale.is_dominated_by_noise() &&
-      input.trial.error > kMaximumNoiseFloorRatio * sample.error_scale.noise_floor)
-    return estimate;
   // Noise or a smooth beam can hide a wrong scale, so the stated one needs evidence too.
   LOCKSTEP_ASSIGN_OR_RETURN(const ObjectFocus focus, find_trial_focus(gang, input.trial));
-  const bool is_in_focus =
-      sample.error_scale.is_dominated_by_noise()
-          ? is_within_ratio(focus.position_scale, kDescentTolerance) &&
-                classify_phase_sign(focus.absorption_correlation) != PhaseSign::kUndetermined
-          : focus.confirms_scale;
-  if (is_in_focus) return estimate;
-  return search.find_alternative_scale(input);
+  if (focus.confirms_scale) return estimate;
+  const bool is_model_limited = !sample.error_scale.is_dominated_by_noise() &&
+                                input.trial.error > kMaximumNoiseFloorRatio * sample.error_scale.noise_floor;
+  return search.find_alternative_scale(
+      input, kDescentStepRatios[0], is_model_limited ? kMaximumModelErrorRatio : kMinimumStatedErrorIncrease);
 }
 
 }  // namespace lockstep::ptycho

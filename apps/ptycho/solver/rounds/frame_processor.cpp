@@ -5,14 +5,6 @@
 
 namespace lockstep::ptycho {
 
-namespace {
-
-/// Of the probe's mean intensity. With the object's quantization, the terms of such pixels nearly always
-/// round to 0.
-constexpr double kDarkIntensityFraction = 3e-4;
-
-}  // namespace
-
 PassOptions make_pass_options(const UpdateRule& rule, uint32_t round, bool computes_weights) {
   return {.computes_probe_gradient = rule.is_probe_round(round),
           .refines_positions = computes_weights && rule.can_refine_positions(round),
