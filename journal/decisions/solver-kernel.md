@@ -221,3 +221,39 @@ which has only the first change, went from 22.4 to 21.2 us and from 15.5 to 15.1
 
 A subpixel frame needs 3.5 transforms on average instead of 2, so the strip algorithm's 0.86 times FFTW becomes 1.5. Three modes cost 2.9 to 3.2 times one mode.
 Summing the probe's terms as spectra remains the one known saving, of about 7%.
+
+## Zen 4
+
+[Interpolation](solver-interpolation.md) has replaced the subpixel transforms above. A single-mode frame of 256 x 256 takes 146 us on a quiet Zen 4 core at 3.64 GHz, or 130 cycles for 16 pixels.
+That core completes one 512-bit addition, one multiplication and one load in a cycle, one store in two, and a division with a square root in about 16. Shuffles share those pipelines.
+
+| Cycles for 16 pixels | Limit | By | Measured |
+|---|---|---|---|
+| Exit wave and forward horizontal pass | 9 | Multiplications | 20 |
+| Both vertical passes | 17 | Additions | 21 |
+| Tile | 40 | Additions and shuffles | 53 |
+| Backward horizontal pass | 9 | Additions | 10 |
+| Terms, with the probe's in a quarter of the frames | About 7 | Loads and stores | 17 |
+
+The frame takes 1.6 times these limits, and a side of 128, which fits the L2 cache, only 10% less for each pixel. Each row below is the time relative to the same code without that change, with two threads on a busy machine.
+Five instances of each variant alternated, because the physical pages of one instance changed its time by 4%. Two copies of one variant then differed by 0.2%.
+
+| Change | AVX-512 | AVX2 |
+|---|---|---|
+| **Bound the terms outside the beam without reading the probe** | 0.97 | 0.97 |
+| The same at a side of 128, which the beam fills | 1.01 | 1.01 |
+| No object terms at all, as the limit of that idea | 0.92 | 0.92 |
+| A quarter of the additions as fused multiply-adds with the same bits | 1.00 to 1.01 | |
+| Pages of 2 MiB for the scratch memory | 1.02 | |
+| Prefetch two rows ahead; only into the L2 cache | 1.02; 1.00 | |
+| No prefetch of the probe; of the object; of the next tile | 1.01; 1.01; 0.99 | Tile: 1.01 |
+| Prefetch the next slab's probe during the vertical pass | 1.00 | 1.02 |
+| The last sweep in reverse order, to reuse the L2 cache | 0.99 to 1.02 | 0.99 to 1.00 |
+| Slabs without unused pages; a shorter stride of the rows | 0.99; 1.00 | 0.99; 0.99 |
+| `-fschedule-insns -fsched-pressure` | 1.03 | 1.20 |
+
+The bound replaces the flags of recent frames. Each pass finds the blocks of each row that the beam illuminates, and the greatest intensity outside them. That intensity times the
+residual's power bounds a term, and a row that exceeds the bound is computed whole, so the bits do not change. A probe from only a few hundred frames has noise above the threshold, and gains nothing.
+
+I expected the addition pipelines or the divider to be the limit, and neither was by itself. The remaining known gains change the bits or the work: one table of twiddles for both dimensions (6% of the operations), and omitting the backward
+horizontal pass of rows outside the beam (4%), after which a frame would no longer be transformed at full size.

@@ -33,9 +33,9 @@ Four more trials of 300 rounds, only for such a proposal.
 
 ## Still open
 
-Two cases of that test are expected failures. Both keep the wrong scale and give a warning.
+Two cases of that test were expected failures. Both kept the wrong scale and gave a warning.
 
-- `lens-0.3`: in a small scan, refinement compensates for most of the wrong scale. We tried to measure the halving against the unrefined trial whenever the proposal
+- `lens-0.3`, which passes since the trials interpolate the object: in a small scan, refinement compensates for most of the wrong scale. We tried to measure the halving against the unrefined trial whenever the proposal
   fits to the noise. That corrected this scan, but rescaled a correct one to 0.84 (seed 130034 with 10,000 photons and errors of 0.15 pixels), so we undid it.
   Before the halving rule, this scan was corrected.
 - `lens-0.7`: the unrefined fit is poor, so the comparison never reaches the halving rule.

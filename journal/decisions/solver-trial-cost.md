@@ -1,0 +1,41 @@
+# The cost of trials, and scales that they do not decide
+
+## Cost
+
+With its supplied probe and three modes, the Siemens star's trials took as long as its 300 rounds. They were nine trials of axes and about six of scales, of 40 rounds each.
+
+| Change | Trials / rounds, in time on one busy core |
+|---|---|
+| [Interpolated frames](solver-interpolation.md) | 0.92 |
+| Other axes first run 10 rounds, and continue only within 1.1 times the stated axes' unexplained fraction | 0.49 |
+
+All 57 random scans with a given probe and mirrored, swapped or negated axes got the same axes with and without that screening.
+
+Trials still run after the rounds, on the few nodes that own the sample. Dividing a trial's 256 frames between more nodes would gain little: by arithmetic, three modes of 256 x 256 take about 50 ms a round
+on four cores, and their sums 20 ms on a link of 165 MB/s. Independent trials on separate nodes need a communicator of one node. Neither that nor
+inheriting the previous scan's decisions is built.
+
+## Undecided scales
+
+Of 48 random scans with a factor of 0.9 or 1.1 (seeds 300 to 323), eight kept it without a warning.
+
+| Cause | Scans | Change |
+|---|---|---|
+| At a low dose the alternatives were 1.25 and 0.8, on both sides of the right scale | 2 | They are the search's first step, 1.12, whose trials are reused |
+| At a low dose a focus within 5% counted as evidence, although it was noise | 2 | The focus must be sharp, as at other doses |
+| A trial above twice the noise floor had no check | 4 | An alternative that fits 3% better gives the warning |
+
+The last margin was 1% worse at first, which gave the gold balls the warning. Strong phases of 2 rad remain open: their trials of 40 rounds have not converged, and prefer a smaller scale whatever the right one is.
+
+## Integer sums at 1.5 million frames
+
+The probe's terms are clamped at 2^31 divided by the frame count, so more frames mean coarser terms. I ran small scans with the quantization of large ones. Errors are times 1,000, with `image_error`.
+
+| Photons per frame | Own frame count | 1.5 million | 4,194,304, the limit |
+|---|---|---|---|
+| 10^6 | 0.3107, 0.006 | 0.3107, 0.006 | 0.3117, 0.008 |
+| 10^8 | 0.0030, 0.004 | 0.0036, 0.004 | 0.016, 0.007 |
+| 10^10 | 0.0001, 0.004 | 0.0023, 0.004 | 0.017, 0.008 |
+| The presets' probe, three modes | 2.164, 0.049 | 2.164, 0.049 | 2.169, 0.049 |
+
+The rounding adds at most 2 x 10^-6 to the error at 1.5 million frames, a hundredth of the best measured scan's. Nothing was changed. The object's terms depend on the overlap, not on the frame count.
