@@ -25,7 +25,7 @@ Of 48 random scans with a factor of 0.9 or 1.1 (seeds 300 to 323), eight kept it
 | At a low dose a focus within 5% counted as evidence, although it was noise | 2 | The focus must be sharp, as at other doses |
 | A trial above twice the noise floor had no check | 4 | An alternative that fits 3% better gives the warning |
 
-The last margin was 1% worse at first, which gave the gold balls the warning. Strong phases of 2 rad remain open: their trials of 40 rounds have not converged, and prefer a smaller scale whatever the right one is.
+Every alternative first had to fit 1% worse. That gave the warning to the gold balls, and to a correct low-dose scan whose error does have its minimum at the stated scale. Strong phases of 2 rad remain open: their trials of 40 rounds have not converged, and prefer a smaller scale whatever the right one is.
 
 ## Integer sums at 1.5 million frames
 

@@ -21,7 +21,8 @@ constexpr double kDescentStepRatios[] = {1.12, 1.04, 1.013};
 constexpr double kDescentTolerance = 1.05;
 constexpr double kRequiredErrorRatio = 0.9;
 /// The frames determine the stated scale if the first step in each direction raises the error by this ratio.
-constexpr double kMinimumStatedErrorIncrease = 1.01;
+/// For a quadratic error, it corresponds to kMinimumErrorIncrease at kAlternativeScaleRatio.
+constexpr double kMinimumStatedErrorIncrease = 1.005;
 /// Above this multiple of the noise floor, a trial's model causes most of its error, so a small relative
 /// increase can still be significant. Another scale must then lower the error to the second ratio.
 constexpr double kMaximumNoiseFloorRatio = 2;
