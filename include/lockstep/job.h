@@ -76,6 +76,8 @@ struct StatefulService {
   std::vector<std::string> required_labels;
   /// The longest time for which a worker that shuts down waits for an instance to return.
   Duration shutdown_timeout = std::chrono::seconds(60);
+  /// Its instances report each second whether `job cancel` needs --force (docs/services.md).
+  bool guards_cancellation = false;
 };
 
 struct Stage {

@@ -96,6 +96,7 @@ struct StageInfo {
   double end_time = 0;
   double median_end_time = 0;  ///< Of a task stage: half of its tasks had finished.
   double p90_end_time = 0;
+  bool guards_cancellation = false;  ///< As in StatefulService.
 };
 
 struct JobInfo {

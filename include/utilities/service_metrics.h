@@ -5,8 +5,8 @@ namespace lockstep {
 
 /// While it is positive, `job cancel` requires --force.
 inline constexpr char kActiveCaptureMetricName[] = "active_captures";
-/// Each gateway reports 1 together with kActiveCaptureMetricName, so the sum shows whether all have reported.
+/// Each instance reports 1 together with kActiveCaptureMetricName, so the sum shows whether all have
+/// reported.
 inline constexpr char kCaptureReportMetricName[] = "capture_reports";
-inline constexpr char kGatewayStageNamePrefix[] = "gateway-";
 
 }  // namespace lockstep

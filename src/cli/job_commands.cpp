@@ -11,7 +11,7 @@ namespace lockstep::cli {
 namespace {
 
 constexpr Duration kLongPollTimeout = std::chrono::seconds(20);
-/// A gateway repeats its metrics every second. Those of `reconstruct` and of earlier releases report none.
+/// An instance of a stage with guards_cancellation repeats its metrics every second.
 constexpr Duration kCaptureReportTimeout = std::chrono::seconds(3);
 constexpr Duration kCaptureReportPollInterval = std::chrono::milliseconds(50);
 
@@ -23,13 +23,13 @@ void print_log_chunk(const JobInfo& job, const LogChunk& chunk) {
   fmt::print("{}", prefix_lines(prefix, chunk.text));
 }
 
-/// A new leader has no metrics until each gateway repeats them.
+/// A new leader has no metrics until each instance repeats them.
 Result<JobInfo> wait_for_capture_reports(Client& client, JobId job_id) {
   bool may_be_recovering = true;  // A recovering leader may not know all running instances.
   const auto lacks_report = [&](const StageInfo& stage) {
     const auto metric = stage.progress.metrics.find(kCaptureReportMetricName);
     const double report_count = metric == stage.progress.metrics.end() ? 0 : metric->second;
-    return stage.kind == StageKind::kService && stage.name.starts_with(kGatewayStageNamePrefix) &&
+    return stage.guards_cancellation &&
            report_count <
                static_cast<double>(may_be_recovering ? stage.process_count : stage.running_tasks.size());
   };

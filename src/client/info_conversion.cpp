@@ -76,6 +76,7 @@ StageInfo convert_stage(const proto::StageInfo& stage) {
       .end_time = stage.end_time(),
       .median_end_time = stage.median_end_time(),
       .p90_end_time = stage.p90_end_time(),
+      .guards_cancellation = stage.guards_cancellation(),
   };
 }
 

@@ -120,6 +120,7 @@ Status JobUploader::add_stage(const Job& job, const Stage& stage, uint32_t progr
     service_message.mutable_required_labels()->Assign(service->required_labels.begin(),
                                                       service->required_labels.end());
     service_message.set_shutdown_timeout_seconds(to_seconds(service->shutdown_timeout));
+    service_message.set_guards_cancellation(service->guards_cancellation);
   }
   for (const Input& input : stage.inputs) {
     proto::StageInput& input_message = *message.add_inputs();

@@ -127,7 +127,8 @@ Result<Job> make_pipeline_job(PipelineOptions options, std::map<std::string, std
     gateway.stateful_service = {
         .state_name = fmt::format("{}-{}-{}", kGatewayFunctionName, options.socket_index, options.name),
         .required_labels = get_gateway_labels(options, options.socket_index),
-        .shutdown_timeout = kGatewayShutdownTimeout};
+        .shutdown_timeout = kGatewayShutdownTimeout,
+        .guards_cancellation = !options.stops_after_first_scan};
   }
   stage.function = kControllerFunctionName;
   stage.parameters = encode_pipeline_options(options);

@@ -6,7 +6,6 @@
 #include "ptycho/pipeline/pipeline_state.h"
 #include "ptycho/pipeline/services.h"
 #include "ptycho/positions/position_source.h"
-#include "utilities/service_metrics.h"
 
 namespace lockstep::ptycho {
 namespace {
@@ -78,7 +77,7 @@ Result<std::string> describe_claim(Client& client, const JobInfo& job, uint32_t 
 }  // namespace
 
 std::string make_gateway_stage_name(const PipelineOptions& options, uint32_t socket_index) {
-  std::string name = fmt::format("{}{}", kGatewayStageNamePrefix, socket_index);
+  std::string name = fmt::format("{}-{}", kGatewayFunctionName, socket_index);
   for (const std::string& url : list_push_sockets(options, socket_index)) name += " " + url;
   return name;
 }

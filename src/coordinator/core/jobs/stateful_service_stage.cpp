@@ -309,6 +309,7 @@ std::string StatefulServiceStage::describe_retry() const {
 void StatefulServiceStage::add_details(DescriptionOptions options, proto::StageInfo& info) const {
   info.set_process_count(spec_.process_count());
   info.set_retried_task_count(retry_count_);
+  info.set_guards_cancellation(spec_.stateful_service().guards_cancellation());
   for (const auto& [attempt_id, attempt] : attempts_) {
     accumulate_progress(attempt.progress, *info.mutable_progress());
     if (!options.includes_processes) continue;
