@@ -493,6 +493,21 @@ TEST_F(StorageCatalogTest, InterruptedSaveLeavesNothing) {
   EXPECT_EQ(database_.read_prefix("storage/datasets/").entries.size(), 0);
 }
 
+TEST_F(StorageCatalogTest, LeaderWithTheEpochOfAnEarlierOneDistrustsItsCursors) {
+  wire::CatalogRequest request;
+  request.mutable_watch_datasets();
+  for (const uint64_t seed : {1000, 2000}) {
+    catalog_ = StorageCatalog::load({.seed = seed}, {}, transaction_writer_, now_).value();
+    responses_.clear();
+    send_request(request);
+    advance_time(1s);
+    ASSERT_EQ(responses_.size(), 1);
+    const wire::CatalogResponse& response = responses_[0];
+    EXPECT_TRUE(response.needs_listing());
+    *request.mutable_watch_datasets()->mutable_cursor() = response.next_cursor();
+  }
+}
+
 TEST_F(StorageCatalogTest, RefusesRecordsOfAnotherFormatVersion) {
   const MetadataSnapshot snapshot{.entries = {{"storage/draining/1", "\x08\x02"}}};
   EXPECT_THAT(StorageCatalog::load({}, snapshot, transaction_writer_, now_),
