@@ -1,6 +1,7 @@
 // Measures the CPU time of the longest call of the production CoordinatorCore in each phase of a large job.
 // Workers and etcd answer at once, so sockets and TLS are not included.
 #include <CLI/CLI.hpp>
+#include <ranges>
 
 #include "common/allocator.h"
 #include "common/cpu_time.h"
@@ -17,6 +18,7 @@ using namespace std::chrono_literals;
 constexpr uint32_t kSlotCount = 8;
 constexpr Duration kTickInterval = 50ms;
 constexpr int kTicksPerHeartbeat = 10;
+constexpr int kTicksPerCheckpoint = 7;
 /// Asio handles up to this many ready sockets before the posted call of take_effects.
 constexpr size_t kBatchMessageCount = 128;
 constexpr ConnectionId kClientConnectionId{UINT64_MAX};
@@ -26,6 +28,7 @@ struct Options {
   uint32_t task_count = 1'000'000;
   uint32_t partition_count = 0;
   bool is_output = false;
+  uint32_t gang_node_count = 0;
   double limit_seconds = 0.1;
 };
 
@@ -39,14 +42,42 @@ class StepBenchmark {
   /// Returns whether no step has exceeded the limit.
   bool run_phases() {
     fmt::print("{:<24}{:>8}{:>12}{:>19}  {}\n", "Phase", "ticks", "CPU (s)", "longest step (ms)", "call");
-    const size_t total_count = options_.task_count + options_.partition_count;
     fail_over();
     run_phase("registration", [&] { return tick_count_ > 20; });
     submit_job();
+    options_.gang_node_count > 0 ? run_gang_phases() : run_task_phases();
+    return !has_slow_step_;
+  }
+
+ private:
+  void run_gang_phases() {
+    const auto run_checkpoints = [&](std::string_view name) {
+      const uint64_t final_round = find_acknowledged_round() + 10;
+      run_phase(name, [&] { return find_acknowledged_round() >= final_round; });
+    };
+    run_checkpoints("launch, checkpoints");
+    fail_over();
+    run_checkpoints("failover, checkpoints");
+    // The loss of a tenth of the workers. The nodes of the gang have the lowest IDs.
+    silent_worker_count_ = options_.worker_count / 10;
+    run_phase(
+        "loss, retry", [&] { return tick_count_ > 100; }, /*finishes_work=*/false);
+    run_phase(
+        "repair, deletion", [&] { return tick_count_ > 300; }, /*finishes_work=*/false);
+    LOCKSTEP_CHECK(find_acknowledged_round() >= 20);
+  }
+
+  uint64_t find_acknowledged_round() const {
+    return std::ranges::max(workers_ | std::views::drop(silent_worker_count_) |
+                            std::views::transform(&InstantWorker::get_acknowledged_round));
+  }
+
+  void run_task_phases() {
+    const size_t total_count = options_.task_count + options_.partition_count;
     run_phase("90% of the tasks", [&] { return finished_count_ >= total_count * 9 / 10; });
     fail_over();
     run_phase(
-        "failover", [&] { return !is_recovering_ && tick_count_ > 20; }, /*finishes_tasks=*/false);
+        "failover", [&] { return !is_recovering_ && tick_count_ > 20; }, /*finishes_work=*/false);
     wait_for_job();
     run_phase("the last tasks, the end", [&] { return job_ && tick_count_ > 20; });
     LOCKSTEP_CHECK(job_->state() == proto::JOB_STATE_SUCCEEDED);
@@ -57,10 +88,8 @@ class StepBenchmark {
       return std::ranges::count(workers_, 0, &InstantWorker::get_replica_count) == std::ssize(workers_);
     });
     fmt::print("{} tasks have run for {}\n", finished_count_, total_count);
-    return !has_slow_step_;
   }
 
- private:
   template <typename Function>
   void measure_step(const char* name, const Function& step) {
     const double start_seconds = get_thread_cpu_seconds();
@@ -70,8 +99,8 @@ class StepBenchmark {
     longest_step_ = std::max(longest_step_, {seconds, name});
   }
 
-  void run_phase(std::string_view name, const std::function<bool()>& is_done, bool finishes_tasks = true) {
-    for (; !is_done(); ++tick_count_) run_tick(finishes_tasks);
+  void run_phase(std::string_view name, const std::function<bool()>& is_done, bool finishes_work = true) {
+    for (; !is_done(); ++tick_count_) run_tick(finishes_work);
     fmt::print("{:<24}{:>8}{:>12.2f}{:>19.1f}  {}\n", name, std::exchange(tick_count_, 0),
                std::exchange(cpu_seconds_, 0), 1000 * longest_step_.first, longest_step_.second);
     has_slow_step_ |= std::exchange(longest_step_, {}).first > options_.limit_seconds;
@@ -103,6 +132,10 @@ class StepBenchmark {
       stage->set_name("reduce");
       stage->add_inputs()->set_stage_index(0);
     }
+    if (options_.gang_node_count > 0) {
+      stage->set_kind(proto::STAGE_KIND_GANG);
+      stage->set_process_count(options_.gang_node_count * kSlotCount);
+    }
     stage->set_is_output(options_.is_output);
     send_request(request);
   }
@@ -120,14 +153,16 @@ class StepBenchmark {
     apply_effects();
   }
 
-  void run_tick(bool finishes_tasks) {
+  void run_tick(bool finishes_work) {
     now_ += kTickInterval;
     measure_step("tick", [&] { core_->advance_time(now_); });
     apply_effects();
     size_t message_count = 0;
-    for (uint32_t index = 0; index < workers_.size(); ++index) {
+    for (uint32_t index = silent_worker_count_; index < workers_.size(); ++index) {
       if ((index + tick_count_) % kTicksPerHeartbeat == 0) workers_[index].send_heartbeat();
-      if (finishes_tasks) finished_count_ += workers_[index].finish_tasks(workers_);
+      if (finishes_work) finished_count_ += workers_[index].finish_tasks(workers_);
+      if (finishes_work && tick_count_ % kTicksPerCheckpoint == 0)
+        workers_[index].commit_checkpoint(workers_);
       for (const proto::WorkerMessage& message : workers_[index].take_messages()) {
         measure_step("message", [&, bytes = message.SerializeAsString()] {
           proto::WorkerMessage parsed;
@@ -144,7 +179,7 @@ class StepBenchmark {
     CoordinatorEffects effects;
     do {
       measure_step("effects", [&] { effects = core_->take_effects(); });
-      LOCKSTEP_CHECK(effects.stop_reason.ok() && effects.closed_connections.empty());
+      LOCKSTEP_CHECK(effects.stop_reason.ok());
       for (const std::string& line : effects.log_lines)
         is_recovering_ &= !line.starts_with("recovery finished");
       for (const CoordinatorEffects::OutgoingFrame& frame : effects.frames) deliver_frame(frame);
@@ -174,6 +209,7 @@ class StepBenchmark {
   TimePoint now_;
   bool is_recovering_ = false;
   size_t finished_count_ = 0;
+  uint32_t silent_worker_count_ = 0;
   std::optional<proto::JobInfo> job_;
   size_t tick_count_ = 0;
   double cpu_seconds_ = 0;
@@ -195,9 +231,13 @@ int main(int argument_count, char** arguments) {
   application.add_option("--partitions", options.partition_count, "Adds a shuffle to this many tasks")
       ->check(CLI::Range(0, 1'000'000));
   application.add_flag("--output", options.is_output, "The last stage is replicated output of the job");
+  application.add_option("--gang-nodes", options.gang_node_count, "Runs a gang on this many workers instead")
+      ->excludes("--tasks", "--partitions");
   application.add_option("--limit-seconds", options.limit_seconds, "A longer step fails the benchmark");
   CLI11_PARSE(application, argument_count, arguments);
 
+  if (options.gang_node_count > options.worker_count * 9 / 10)
+    return application.exit(CLI::ValidationError("--gang-nodes must be at most 90% of --workers"));
   lockstep::disable_deferred_coalescing();
   return lockstep::StepBenchmark(options).run_phases() ? EXIT_SUCCESS : EXIT_FAILURE;
 }

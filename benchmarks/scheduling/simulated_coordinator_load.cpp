@@ -81,6 +81,7 @@ class LoadBenchmark {
                compute_rate(to_seconds(load.busy_duration)), 1000 * to_seconds(load.longest_step_duration),
                compute_rate(load.frame_count), compute_rate(count_task_starts() - earlier_start_count),
                compute_rate(load.transaction_count));
+    std::fflush(stdout);
   }
 
   Kernel kernel_{/*seed=*/1, /*prints_trace=*/false};

@@ -37,3 +37,22 @@ replicas already survive a rack.
 - Existing blocks are not moved. Raising `stream_replication_factor` gives old frames a distant third replica.
 - The ring has only connected workers, so the sets shift when one leaves, and more triples become fatal over time.
 - Twelve workers on one host lose four neighbours in a test. Unit tests cover 25, 100 and 404 workers.
+
+## Repair on many workers
+
+The substitutes of a set had one order, so one or two workers received all blocks of a lost one, at 50 MB/s each. Each block now selects one of 8
+orders, and one of the remaining holders as its first source. A random target for each block would use the whole cluster, but after a few repairs every triple
+of workers would be fatal. With 8, the loss of a worker adds at most 24 sets. Urgent copies keep the set's own member, to which the writer has a connection.
+
+One of 24 workers was killed, with blocks of 4 MB. One run each, on one busy host, polled every 0.5 s.
+
+| | Lost replicas | Largest receivers | Time after the delay of 10 s |
+|---|---|---|---|
+| 9bbc7da | 204 MB | 204 MB | 4.6 s |
+| Now | 176 MB | 31, 24, 24, 19 MB | 0.9 s |
+
+**The sources now limit it.** A worker shares its blocks with only 2 to 6 others, whatever the size of the cluster. On links of 165 MB/s that is at
+most 0.3 to 1 GB/s, and it competes with those workers' gangs. A rate that grows with the cluster needs more sets for each worker, and so more fatal triples.
+
+The choice of targets also made seven passes over all workers, for each writer every 2 s. It now examines the set, the workers halfway between its members
+and 128 others, and goes on only while the best one would share a rack or is avoided.

@@ -85,7 +85,16 @@ TEST(LargeJobTest, LaunchRecoveryAndDeletionOfSeveralStepsLoseAndRepeatNoTask) {
   ASSERT_EQ(cluster.list_tasks(1).size(), 1);
   finish_tasks(cluster.list_tasks(1));
   cluster.advance_time(12s);
-  EXPECT_EQ(cluster.count_replicas(), 3 * kTaskCount);
+  for (int failover_count = 0; failover_count < 2; ++failover_count) {
+    EXPECT_EQ(cluster.count_replicas(), 3 * kTaskCount);
+    const proto::Manifest output = *cluster.get_output(job_id, 1);
+    EXPECT_EQ(output.partition_count(), kTaskCount);
+    ASSERT_EQ(output.parts_size(), kTaskCount);
+    for (int index = 0; index < output.parts_size(); ++index)
+      ASSERT_THAT(output.parts(index).section_keys(), ElementsAre(index));
+    ASSERT_OK(cluster.fail_over());
+    cluster.advance_time(12s);
+  }
   proto::ClientRequest request;
   request.mutable_delete_job_output()->set_job_id(job_id);
   ASSERT_OK(cluster.execute_request(request));

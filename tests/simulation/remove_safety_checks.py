@@ -45,7 +45,7 @@ MUTATIONS = [
              "compare_leader_epoch(epoch_), compare_revision(kSequenceKey, last_write_revision_)", ""),
     Mutation("write with an unknown outcome is repeated", "metadata/transaction_writer.cpp",
              "state_ = State::kBackingOff;", "complete_transaction();"),
-    Mutation("recomputed output is compared with the old", "coordinator/core/records/manifests.cpp",
+    Mutation("recomputed output is compared with the old", "storage/format/fingerprint.cpp",
              "fingerprint = combine_fingerprints(fingerprint, part.section_crc32cs(index));", ""),
     Mutation("commit waits for earlier output stages", "coordinator/core/jobs/stage_controller.cpp",
              "input.producer->has_missing_output()", "false"),
