@@ -1,5 +1,6 @@
 #include "storage/catalog/dataset_watches.h"
 
+#include "storage/format/fingerprint.h"
 #include "storage/format/stream_limits.h"
 
 namespace lockstep::storage {
@@ -9,7 +10,9 @@ constexpr size_t kMaximumRecentChangeCount = 65'536;
 constexpr size_t kMaximumWatchCount = 10'000;
 
 /// The epoch alone can repeat after a restore of the metadata store.
-uint64_t get_term_id(const CatalogContext& context) { return context.log.get_epoch() ^ context.options.seed; }
+uint64_t get_term_id(const CatalogContext& context) {
+  return combine_fingerprints(context.log.get_epoch(), context.options.seed);
+}
 
 }  // namespace
 
