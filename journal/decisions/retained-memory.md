@@ -34,8 +34,9 @@ private read-only one, and then `F_SEAL_WRITE` proves that no writable mapping i
 
 ## Batches
 
-A buffer records how many batches the node's ranks had seen, and a digest of their blocks. A retry waits for as many and compares. Once a checkpoint has consumed the first of them, their descriptions are gone, and
-the buffer is not found. A sliding window therefore gains nothing yet. It needs the worker to know that the restored checkpoint came from an attempt that held the buffer, and a call that drops a retired buffer.
+A buffer records how many batches the node's ranks had seen, and a digest of their blocks. A retry waits for as many and compares. Consumed batches have no descriptions any more, so the first version lost every buffer of a sliding window.
+The worker now keeps the digests of its latest attempt, 8 bytes for each batch. They stay valid up to the consumed count if that attempt saved or restored the checkpoint, which the writer ID of its blocks shows.
+The count alone would not suffice: an attempt on other workers may have consumed a recomputed batch.
 
 ## Result
 
@@ -53,3 +54,8 @@ The noise exceeds any difference in the last row. Two of the six saves allocate 
 The gain is small here because a survivor already read its own replica from the page cache. It should be larger when that replica is elsewhere, and for decoded input; neither was timed.
 
 **What stands in the way** is the age of the acknowledged checkpoint, not the restart. A commit writes three replicas and waits for their fsyncs, and on one host all use one disk.
+
+## Random faults
+
+A Python gang of 6 ranks read a stream through tasks with random output, kept a window of three retained arrays and had up to three checkpoints pending. It compared the arrays between ranks in each round,
+and its state and output at the end. Two runs of 70 s had 41 faults: killed ranks, workers and leaders, and workers paused beyond their lease. All results were exact. Its author wrote the mechanism, so it is no independent test.

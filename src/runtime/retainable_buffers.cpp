@@ -92,6 +92,8 @@ Result<RetainedBuffer> RetainableBuffers::retain_buffer(std::string_view key, co
                               channel_.send_request(std::move(request), {&descriptor, 1}));
     LOCKSTEP_RETURN_IF_ERROR(channel_.wait_for_reply(request_id).status());
   }
+  // No rank may look the key up while the worker replaces its buffer.
+  if (is_node_shared) LOCKSTEP_RETURN_IF_ERROR(communicator_.node_barrier());
   return RetainedBuffer(std::move(allocation), bytes);
 }
 

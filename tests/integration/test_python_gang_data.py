@@ -103,6 +103,25 @@ def test_loading_gang_keeps_its_decoded_batches_across_a_retry(start_cluster):
         assert job.collect() == [(3, [[1, 0], [1, 10], [2, 20]])] * 2
 
 
+def test_sliding_window_finds_its_arrays_after_their_batches_are_consumed(start_cluster):
+    def slide_window(gang, _):
+        def read_window():
+            return [gang.find_retained_array(f"slot {slot}", is_node_shared=True).tolist() for slot in (0, 1)]
+
+        if gang.attempt_number > 1:
+            yield gang.get_restored_batch_count(), read_window()
+        for index in range(gang.get_restored_batch_count(), 3):
+            array = gang.allocate_retainable_array(2, int, is_node_shared=True)
+            array[:] = index, *gang.read_batch(index, [0])
+            gang.retain_array(f"slot {index % 2}", array)
+            gang.save_checkpoint(index + 1, consumed_batch_count=index + 1)
+        kill_rank_in_attempt(gang, 1)
+
+    with connect_test_module(start_cluster(worker_count=1), __name__) as client:
+        batches = client.parallelize([-7, -8, -9], 3).map(abs)
+        assert batches.map_gang(slide_window, 2, is_batched=True).collect() == [(3, [[2, 9], [1, 8]])] * 2
+
+
 def test_function_iterates_over_its_share_of_all_batches(shared_cluster):
     with connect_test_module(shared_cluster, __name__) as client:
         numbers = client.parallelize(range(12), 6).map(abs)

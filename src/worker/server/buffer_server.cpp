@@ -43,6 +43,7 @@ void BufferServer::retain_buffer(uint32_t rank, const proto::BufferKey& key, Fil
   RetainedFile file = lease.adopt_file(RetainedFile::Kind::kBuffer, std::move(descriptor));
   file.buffer_key = qualify_key(rank, key);
   lease.get_files().remove_buffer(file.buffer_key);
+  node_answers_.erase(file.buffer_key);  // The other ranks of the node wait in a barrier.
   std::optional<InputVersion> version = versions_.find_version(versions_.get_seen_batch_counts());
   if (!version) return;
   file.input_version = std::move(*version);

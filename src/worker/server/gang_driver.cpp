@@ -99,7 +99,10 @@ class GangDriver final : public GangHost {
     });
   }
 
-  void store_blocks(bool /*is_output*/) override { data_.commits->finish_commit(); }
+  void store_blocks(bool /*is_output*/) override {
+    data_.servers->versions.extend_history();
+    data_.commits->finish_commit();
+  }
 
   proto::NodeProfile get_profile() const override { return data_.profiler->get_profile(); }
 

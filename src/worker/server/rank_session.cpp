@@ -21,7 +21,8 @@ NodeServers::NodeServers(RetainedMemory& retained_memory, GangMachine& machine, 
     : memory(retained_memory, machine.launch(), machine.topology().local_rank_count(),
              machine.topology().local_rank_count() *
                  get_rank_resources(machine.definition().stage()).memory_bytes),
-      versions(data, machine.get_batches()),
+      versions(machine.attempt_id().value, data, machine.get_batches(),
+               memory.get_lease().get_files().get_input_history()),
       batches(machine, versions),
       buffers(machine, memory, versions) {
   memory.start_attempt(data);

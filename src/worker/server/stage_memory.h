@@ -44,6 +44,18 @@ struct InputVersion {
   friend bool operator==(const InputVersion&, const InputVersion&) = default;
 };
 
+/// Digests of the prefixes of each input's batches, as the latest attempt on this worker has seen them.
+struct InputHistory {
+  struct Prefixes {
+    uint64_t first_batch_count = 0;
+    std::vector<uint64_t> digests;  ///< By batch count, from the first on.
+  };
+
+  /// That attempt, and the one whose checkpoint it restored. Their checkpoints have consumed these batches.
+  std::set<uint64_t> attempt_ids;
+  std::vector<Prefixes> inputs;
+};
+
 struct RetainedFile {
   enum class Kind { kInput, kCheckpoint, kBuffer };
 
@@ -84,6 +96,7 @@ class StageMemory {
   void seal_checkpoints();
   void remove_buffer(const std::string& key);
 
+  InputHistory& get_input_history() { return input_history_; }
   MemoryUsage get_usage(RetainedFile::Kind kind) const;
   MemoryUsage get_total_usage() const;
 
@@ -92,6 +105,7 @@ class StageMemory {
 
   void remove_file(FileIterator file);
 
+  InputHistory input_history_;
   std::list<RetainedFile> files_;
   std::map<SectionIdentity, SectionLocation> sections_;
   std::map<std::string, FileIterator> buffers_;

@@ -208,37 +208,65 @@ TEST_F(ExpiringMemoryTest, DropsOnlyTheFilesOfAStageWithoutAnAttempt) {
   EXPECT_TRUE(has_buffer(2));
 }
 
-/// Returns the version of a complete input and the first `batch_count` batches of another.
-std::optional<InputVersion> find_version(uint64_t input_block_id,
-                                         const std::vector<uint64_t>& batch_block_ids, uint64_t batch_count,
-                                         uint64_t consumed_count = 0) {
-  proto::Stage stage;
-  stage.add_inputs();
-  stage.add_inputs()->set_is_batched(true);
-  proto::GangData data;
-  *data.add_inputs() = make_manifest(input_block_id);
-  data.add_inputs();
-  data.add_consumed_prefixes();
-  data.add_consumed_prefixes()->set_batch_count(consumed_count);
-  BatchLog batches(stage, data);
-  proto::GangInput input;
-  proto::BatchRange& range = *input.add_ranges();
-  range.set_input_index(1);
-  range.mutable_prefix()->set_batch_count(batch_block_ids.size());
-  for (const uint64_t block_id : batch_block_ids) *range.add_batches() = make_manifest(block_id);
-  batches.add_input(std::move(input));
-  return InputVersions(data, batches).find_version({0, batch_count});
+/// Runs attempts of a stage with one complete and one batched input on one worker.
+class InputVersionsTest : public testing::Test {
+ protected:
+  struct Attempt {
+    uint64_t attempt_id = 1;
+    uint64_t saving_attempt_id = 0;  ///< Of the restored checkpoint.
+    uint64_t consumed_count = 0;
+    std::vector<uint64_t> batch_block_ids;  ///< Of the unconsumed batches.
+    uint64_t input_block_id = 1;
+  };
+
+  std::optional<InputVersion> find_version(const Attempt& attempt, uint64_t batch_count) {
+    proto::Stage stage;
+    stage.add_inputs();
+    stage.add_inputs()->set_is_batched(true);
+    proto::GangData data;
+    *data.add_inputs() = make_manifest(attempt.input_block_id);
+    data.add_inputs();
+    data.add_consumed_prefixes();
+    data.add_consumed_prefixes()->set_batch_count(attempt.consumed_count);
+    data.mutable_checkpoint()->add_parts()->mutable_block()->mutable_id()->set_writer_id(
+        attempt.saving_attempt_id);
+    BatchLog batches(stage, data);
+    proto::GangInput input;
+    proto::BatchRange& range = *input.add_ranges();
+    range.set_input_index(1);
+    range.mutable_prefix()->set_batch_count(attempt.consumed_count + attempt.batch_block_ids.size());
+    for (const uint64_t block_id : attempt.batch_block_ids) *range.add_batches() = make_manifest(block_id);
+    batches.add_input(std::move(input));
+    return InputVersions(attempt.attempt_id, data, batches, history_).find_version({0, batch_count});
+  }
+
+  InputHistory history_;
+};
+
+TEST_F(InputVersionsTest, DependsOnExactlyTheBatchesThatTheRanksHaveSeen) {
+  const InputVersion version = find_version({.batch_block_ids = {2, 3}}, 2).value();
+  EXPECT_EQ(find_version({.batch_block_ids = {2, 3, 4}}, 2), version);
+  EXPECT_NE(find_version({.batch_block_ids = {2, 4}}, 2), version);
+  EXPECT_NE(find_version({.batch_block_ids = {3, 2}}, 2), version);
+  EXPECT_NE(find_version({.batch_block_ids = {2, 3}, .input_block_id = 9}, 2), version);
+  EXPECT_EQ(find_version({.batch_block_ids = {2}}, 2), std::nullopt);
 }
 
-TEST(InputVersionsTest, DependsOnExactlyTheBatchesThatTheRanksHaveSeen) {
-  const InputVersion version = find_version(1, {2, 3}, 2).value();
-  EXPECT_EQ(find_version(1, {2, 3, 4}, 2), version);
-  EXPECT_NE(find_version(1, {2, 4}, 2), version);
-  EXPECT_NE(find_version(1, {3, 2}, 2), version);
-  EXPECT_NE(find_version(9, {2, 3}, 2), version);
-  EXPECT_EQ(find_version(1, {2}, 2), std::nullopt);
-  EXPECT_EQ(find_version(1, {2, 3}, 2, /*consumed_count=*/1), std::nullopt);
-  EXPECT_EQ(find_version(1, {2, 3}, 0, /*consumed_count=*/1), find_version(1, {}, 0));
+TEST_F(InputVersionsTest, KeepsConsumedBatchesOfACheckpointInWhichThisWorkerTookPart) {
+  const InputVersion version = find_version({1, 0, 0, {2, 3, 4}}, 3).value();
+  EXPECT_NE(find_version({2, 1, 2, {9}}, 3), version);
+  EXPECT_EQ(find_version({3, 1, 2, {4}}, 3), version);
+  EXPECT_EQ(find_version({4, 3, 3, {}}, 3), version);
+}
+
+TEST_F(InputVersionsTest, DistrustsBatchesThatAnAttemptOnOtherWorkersHasConsumed) {
+  const InputVersion unbatched_version = find_version({1, 0, 0, {2, 3}}, 0).value();
+  const InputVersion version = find_version({1, 0, 0, {2, 3}}, 2).value();
+  const InputVersion later_version = find_version({3, 2, 1, {3}}, 2).value();
+  EXPECT_NE(later_version, version);
+  EXPECT_EQ(find_version({4, 3, 2, {}}, 2), later_version);
+  EXPECT_EQ(find_version({6, 5, 2, {}}, 1), std::nullopt);
+  EXPECT_EQ(find_version({6, 5, 2, {}}, 0), unbatched_version);
 }
 
 }  // namespace
