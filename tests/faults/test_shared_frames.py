@@ -1,0 +1,15 @@
+"""A reconstruction on separate machines does not wait for one that cannot keep up."""
+
+import sys
+
+import pytest
+
+from faults.network import make_isolated_command
+from faults.test_promises import require_namespaces  # noqa: F401
+from support.cluster import REPOSITORY_DIRECTORY, run_program
+
+
+@pytest.mark.usefixtures("require_namespaces")
+def test_rounds_and_checkpoints_continue_without_a_machine_whose_link_is_slow(tmp_path):
+    command = make_isolated_command(sys.executable, "-m", "faults.slow_link_trial", tmp_path)
+    run_program(*command, cwd=REPOSITORY_DIRECTORY / "tests", timeout_seconds=600)
