@@ -75,3 +75,12 @@ Each row is relative to the same code without that change, on a busy Zen 4 machi
 For three modes the second gave 0.92 with either. The two filters need about 16 fused multiply-adds and 20 cycles for 16 complex pixels each,
 but take about 32 cycles, because the patch passes through the L3 cache. Fusing them into the sweeps would save at most 6% of a three-mode frame, and was not built: a slab needs the
 rows of three others, and the adjoint a ring of four slabs.
+
+The waves of three modes exceed the L2 cache, and a tile reads 48 streams from them. Times are for a three-mode frame on a machine with six runnable threads for each core.
+
+| Change | 256, AVX-512 | 256, AVX2 | 128, AVX-512 | 128, AVX2 |
+|---|---|---|---|---|
+| **Prefetch each mode's next tile** | 0.98 | 0.89 | 1.01 | 0.98 |
+| The same, with the projection fused into the last mode's transform | 0.97 | 0.86 | 0.99 | 0.99 |
+
+The second needs three more copies of the tile's code for about 2%, and was not kept.

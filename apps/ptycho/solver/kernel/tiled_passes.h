@@ -161,6 +161,8 @@ void sweep_backward(const SimdPlan& plan, size_t mode_count, ProcessRow process_
   transform.start_forward(tile);
   unroll_quarters([&](auto quarter, size_t lane, FourVectors& values) {
     transform.finish_forward(quarter, lane, values);
+    unroll_loop<4>(
+        [&](size_t index) { prefetch_block(tile + 1 + (quarter + 4 * index) * kSlabStride, lane); });
     store_four(values, spectrum + quarter, 4, lane);
   });
 }
