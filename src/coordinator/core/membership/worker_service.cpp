@@ -1,6 +1,7 @@
 #include "coordinator/core/membership/worker_service.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/error_message.h"
 #include "common/failure_message.h"
@@ -8,6 +9,8 @@
 namespace lockstep::coordinator {
 namespace {
 
+// Bounds the step. The next tick, 50 ms later, continues with the others.
+constexpr size_t kMaximumTickLossCount = 100;
 // Recovery continues while awaited workers report at shorter intervals than this.
 constexpr Duration kRecoveryIdleTimeout = std::chrono::milliseconds(1500);
 // Within this time, a worker that is running has found a new leader.
@@ -308,7 +311,7 @@ void WorkerService::handle_connection_closed(ConnectionId connection_id) {
 void WorkerService::check_workers() {
   const std::vector<WorkerId> timed_out_workers = context_.membership.check_workers();
   if (context_.is_recovering) return;
-  for (const WorkerId worker_id : timed_out_workers) {
+  for (const WorkerId worker_id : timed_out_workers | std::views::take(kMaximumTickLossCount)) {
     handle_worker_lost(worker_id, fmt::format("it sent no heartbeat for at least {} s",
                                               to_seconds(context_.options.timeouts.worker_timeout)));
   }
