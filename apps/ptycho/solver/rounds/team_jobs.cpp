@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kPartCount = 16;
 /// The longest time for which the first rank sleeps without polling.
 constexpr Duration kHelperWaitTimeout = std::chrono::milliseconds(1);
+/// A poll restarts the stall timeout, which must expire if another rank hangs in an item.
+constexpr Duration kMaximumPollingDuration = std::chrono::seconds(1);
 
 LOCKSTEP_VECTOR_CLONES void move_sums(int32_t* __restrict source, int32_t* __restrict destination,
                                       size_t count) {
@@ -90,8 +92,9 @@ bool TeamJobs::process_next_item() {
 }
 
 void TeamJobs::wait_for_items() {
-  for (TimePoint poll_time = Clock::now() + kHelperWaitTimeout; !team_.wait_for_items(kHelperWaitTimeout);) {
-    if (!poll_ || Clock::now() < poll_time) continue;
+  const TimePoint start_time = Clock::now();
+  for (TimePoint poll_time = start_time + kHelperWaitTimeout; !team_.wait_for_items(kHelperWaitTimeout);) {
+    if (!poll_ || Clock::now() < poll_time || poll_time > start_time + kMaximumPollingDuration) continue;
     poll_();
     poll_time = Clock::now() + kHelperWaitTimeout;
   }
