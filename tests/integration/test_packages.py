@@ -44,3 +44,13 @@ def test_external_cmake_project_uses_archive(shared_cluster, tmp_path):
         LOCKSTEP_CLUSTER={shared_cluster.client_file} build/word_count <<<'a b a' | sort
     """
     assert run_with_package("*.tar.gz", tmp_path, script).stdout == "a 2/3\nb 1/3\n"
+
+
+@pytest.mark.parametrize("pattern", INSTALL_COMMANDS)
+def test_package_serves_the_collectives_of_an_mpi_solver(pattern, tmp_path):
+    script = f"""
+        lockstep simulate --frames 100 --object-size 300 --write-scan scan.cxi >&2
+        lockstep reconstruct scan.cxi --crop 128 --rounds 3 --ranks 2 --output image.h5 --json \\
+            --collectives lockstep --solver-command python3 {EXAMPLE_DIRECTORY}/mpi_solver.py
+    """
+    assert 0 < json.loads(run_with_package(pattern, tmp_path, script).stdout)["error"] < 1
