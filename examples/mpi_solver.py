@@ -40,7 +40,7 @@ def solve_scan(scan: ptycho.Scan) -> ptycho.Solution:
         state.image += gradient / weight
         state.errors.append(world.allreduce(squared_error) / total_intensity)
         scan.report_round(round_number, state.errors[-1], state.image, probe)
-    return ptycho.Solution(state.image, probe, state.errors[-1], state.errors, positions, frame_indices)
+    return ptycho.Solution(state.image, probe, None, state.errors, positions, frame_indices)
 
 
 if __name__ == "__main__":

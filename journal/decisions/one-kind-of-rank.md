@@ -52,4 +52,4 @@ The errors were recomputed from the result files.
 | Pty-Chi, LSQML, 30 rounds, on PyTorch 2.12 and the backend `lockstep` | 17, likewise | 0.00221, 0.00222 |
 
 Neither gave the same bits after the fault; the glue saved their arrays but not all of their internal state. The glue's `error` was not the project's, so PtyPy's run had a false warning of a poor fit.
-A `Solution` without an error, which the engine would compute, would remove that trap. Pty-Chi's launcher code demands a GPU for each rank, so the glue replaced that method.
+So `Solution.error` became optional, and is then computed from the frames. Pty-Chi's launcher code demands a GPU for each rank, so the glue replaced that method.

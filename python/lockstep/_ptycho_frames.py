@@ -44,6 +44,26 @@ def gather_rows(gang: Gang, values: Array) -> tuple[Array, Array]:
     return gang.allgather_v(values, row_counts), row_counts
 
 
+def sum_squared_residuals(frames: Array, mask: Array, corners: Array, image: Array, probe: Array) -> float:
+    """Return the numerator of the result file's error for frames at `corners` of `image`."""
+    height, width = probe.shape[1:]
+    row_frequencies, column_frequencies = np.ix_(np.fft.fftfreq(height, 1), np.fft.fftfreq(width, 1))
+    probe_spectrum = np.fft.fft2(probe)
+    total = 0.0
+    for frame, is_masked, corner in zip(frames, mask, corners):
+        (row, column), fraction = np.floor(corner).astype(int), corner % 1
+        patch = image[max(row, 0):row + height, max(column, 0):column + width]
+        if patch.shape != (height, width):
+            raise ValueError("a frame lies outside Solution.object; pass the whole object, or Solution.error")
+        modes = probe
+        if fraction.any():
+            phases = row_frequencies * fraction[0] + column_frequencies * fraction[1]
+            modes = np.fft.ifft2(probe_spectrum * np.exp(-2j * np.pi * phases))
+        model = np.fft.fftshift(np.linalg.norm(np.fft.fft2(modes * patch, norm="ortho"), axis=0))
+        total += np.square(model - np.sqrt(frame)).sum(where=~is_masked)
+    return total
+
+
 class FrameDirectory:
     """Knows which rank holds each frame. Construction is collective."""
 

@@ -14,6 +14,7 @@ from . import _ptycho
 from ._loop_state import LoopState, get_children
 from ._ptycho_frames import (
     FrameDirectory, FrameList, convert_frame_indices, extract_mask, find_rows, gather_rows,
+    sum_squared_residuals,
 )
 from ._ptycho_region import TILE_SIZE, Region, check_shape
 from ._serialization import deserialize_value, serialize_value
@@ -50,7 +51,7 @@ class Solution:
 
     object: ArrayLike  # The pixels of Scan.region, or the whole object.
     probe: ArrayLike
-    error: float
+    error: float | None = None  # By default it is computed from the unchanged Scan.frames.
     error_history: Sequence[float] = ()
     positions: ArrayLike | None = None  # Of this rank's frames, if the solver has changed them.
     frame_indices: ArrayLike | None = None  # Of `positions`, if the ranks have divided the frames themselves.
@@ -194,12 +195,14 @@ class Scan:
         if self._has_solution:
             raise FailedPreconditionError("the scan already has a solution")
         image, probe = self._convert_object(solution.object), self._convert_probe(solution.probe)
-        positions, error = self._convert_positions(solution), float(solution.error)
+        positions, error = self._convert_positions(solution), float(solution.error or 0)
         fields = dict(object=image, probe=probe, positions=positions, error=np.array(error))
         for name, values in fields.items():
             if not np.isfinite(values).all():
                 raise ValueError(f"Solution.{name} has a value that is not finite")
         self._region.check_overlaps(image)
+        if self.gang.broadcast(np.array(solution.error is None)):
+            error = self._compute_error(view_array(solution.object), probe, positions)
         self._publish_previews(image, probe)
         for rows, columns in self._region.list_owned_slices():
             row, column = np.add(self._region.origin, (rows.start, columns.start)).tolist()
@@ -283,6 +286,16 @@ class Scan:
         order = np.argsort(all_indices, kind="stable")
         rows = find_rows(all_indices[order], self._initial_list.frame_indices, "any Solution.frame_indices")
         return np.asarray(self.gang.allgather_v(positions, row_counts)[order[rows]])
+
+    def _compute_error(self, image: Array, probe: Array, positions: Array) -> float:
+        """`image` is the region or the whole object. Collective."""
+        mode_count = self.gang.broadcast(np.array(len(probe)))
+        modes = self.gang.broadcast(np.resize(probe, (int(mode_count), *probe.shape[1:])))
+        corners = positions - (0 if image.shape == self.object_shape else np.array(self._region.origin))
+        frames, mask = self._held_frames
+        sums = [sum_squared_residuals(frames, mask, corners, image, modes), frames.sum(dtype=float)]
+        squared_residual, intensity = self.gang.allreduce(sums)
+        return float(squared_residual / intensity)
 
     def _publish_previews(self, image: Array, probe: Array) -> None:
         samples = self._region.gather_samples(image, self._session.get_preview_step())

@@ -18,7 +18,12 @@ def make_python_environment(client_file=None):
 
 @pytest.mark.parametrize(
     "name, expected",
-    [("kmeans", "centers:"), ("sample_sort", "keys per rank:"), ("streaming_ptychography", "phase error:")],
+    [
+        ("kmeans", "centers:"),
+        ("sample_sort", "keys per rank:"),
+        ("streaming_ptychography", "phase error:"),
+        ("tomography_volume", "volume error:"),
+    ],
 )
 def test_example_passes_its_own_check(shared_cluster, name, expected):
     environment = make_python_environment(shared_cluster.client_file)

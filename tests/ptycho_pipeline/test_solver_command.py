@@ -24,6 +24,13 @@ def solve_scan(gang, scan):
 def solve_without_exchange(gang, scan):
     return ptycho.Solution(np.full(scan.region_shape, 1 + 0.001j * gang.rank), scan.probe, 0)
 
+def shift_positions(gang, scan):
+    fraction = np.array(scan.options["fraction"])
+    solution = mpi_solver.solve_scan(scan)
+    phases = np.add.outer(*(np.fft.fftfreq(64) * part for part in fraction))
+    probe = np.fft.ifft2(np.fft.fft2(solution.probe) * np.exp(2j * np.pi * phases))
+    return ptycho.Solution(solution.object[scan.region], probe, positions=scan.positions + fraction)
+
 def request_unknown_frame(gang, scan):
     scan.read_frames([3, 100])
 
@@ -93,6 +100,18 @@ def test_function_that_sums_with_mpi_gives_the_image_of_one_rank(
 ):
     reconstruct_scan(solver=f"{user_file}:solve_scan", ranks=10, output=result_path)
     check_arrays(read_arrays(result_path), expected_arrays)
+
+
+def test_omitted_error_is_that_of_the_result_file(reconstruct_scan, small_scan, user_file, result_path):
+    def compute_error(fraction):
+        option = f"--solver-option=fraction={fraction}"
+        solver = f"{user_file}:shift_positions"
+        process = reconstruct_scan(option, "--json", solver=solver, output=result_path)
+        return json.loads(process.stdout)["error"]
+
+    error = compute_error([0, 0])
+    assert error == pytest.approx(small_scan.compute_error(result_path), rel=0.01)
+    assert compute_error([0.25, 0.75]) == pytest.approx(error, rel=1e-4)
 
 
 def test_command_resumes_after_a_killed_rank(

@@ -23,8 +23,10 @@ static_assert(LOCKSTEP_ALLGATHER == static_cast<int>(CollectiveKind::kAllgather)
               LOCKSTEP_BITWISE_XOR == static_cast<int>(Reduction::kBitwiseXor));
 
 constexpr uint32_t kHandshakeTag = UINT32_MAX;
-/// Later polls yield the core, which the awaited rank may need.
+/// After this many polls without work, a rank yields its core, which the awaited rank may need.
 constexpr uint32_t kBusyPollCount = 16;
+/// A longer call of advance_requests has moved data.
+constexpr Duration kMaximumIdleCallDuration = std::chrono::microseconds(5);
 
 struct SharedRank {
   std::unique_ptr<RankHandle> handle;
@@ -79,11 +81,13 @@ Status run_with_polling(Communicator& communicator, std::span<const Collective> 
   communicator.set_background_progress(false);
   std::vector<Request> requests;
   for (const Collective& collective : collectives) requests.push_back(communicator.start(collective));
-  for (uint64_t poll_count = 0;; ++poll_count) {
+  for (uint64_t idle_poll_count = 0;; ++idle_poll_count) {
+    const TimePoint start_time = Clock::now();
     communicator.advance_requests();
+    if (Clock::now() - start_time > kMaximumIdleCallDuration) idle_poll_count = 0;
     if (std::ranges::all_of(requests, &Request::is_complete)) break;
     poll();
-    if (poll_count >= kBusyPollCount) sched_yield();
+    if (idle_poll_count >= kBusyPollCount) sched_yield();
   }
   communicator.set_background_progress(true);
   for (Request& request : requests) LOCKSTEP_RETURN_IF_ERROR(request.wait());
