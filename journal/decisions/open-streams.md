@@ -53,7 +53,22 @@ The grant of the slots waits for etcd. Sending it first would save one write, bu
 - Scheduler: 20,000 random histories, in which a gang's input depends on its own tasks and on its user's earlier jobs, all ended. The suite runs 2,000.
 - A unit test found one defect: a node whose ranks all abstain from the position never dropped its manifests. The acknowledgement now carries the position.
 
+## Measurements
+
+One host with 100 workers and a gang of 400 ranks, 201 batches from a shuffle, three runs of each case. The host was overloaded by other work, so the times are upper bounds.
+
+| Quantity | Result |
+|---|---|
+| From the last task's result to the allocation | The same step of the leader |
+| From there until `wait_for_slots` returns, at a load average of 250 on 32 cores | Median rank 38 to 62 ms; last rank 0.33 to 0.61 s |
+| Wire-up that loading moves before the seal | 0.5 to 1.0 s |
+| CPU time of all workers during the scan: no gang yet; ranks that only wait for the slots; every rank waits for and reads every batch | 2.5 to 5.1 s; 3.8 to 4.2 s; 18 to 22 s |
+
+So the tree costs about 65 µs for each node and batch, and a rank's wait and read about 0.2 ms. With an allreduce over all ranks after each batch, the gang fell 6 to 10 s behind on 10 cores. A solver should
+let one rank of each node read, and use no collective for each batch. Nothing has been measured on separate machines.
+
 ## What remains
 
+- The leader sends a message for each batch. At 160 batches a second and 400 nodes on one host, that projects to 4 cores. A minimum interval of 25 ms between messages before the seal would remove three quarters of them.
 - The leader's plan visits every task of a job at each checkpoint, and its entries for segments and tasks last until the job ends. A stream of millions of segments needs both to be dropped with the consumed prefix.
 - Every node gets every batch's manifest. A subtree could get only its partitions if the stage declared which node reads them.

@@ -103,6 +103,14 @@ TEST_F(GangStageTest, NodeLeavesItsWorkerOnlyAfterTheSecondKill) {
   }
 }
 
+TEST(UnconfirmedLeaderTest, KeepsAGangWhoseWorkerMayHaveLeftForASuccessor) {
+  ScriptedCluster cluster(4, 1, {.get_confirmation_age = [] { return Duration(2s); }});
+  ASSERT_OK(cluster.submit_job(make_job({{.kind = proto::STAGE_KIND_GANG, .process_count = 4}})).status());
+  cluster.pass_start_fence(cluster.find_gang().value());
+  cluster.disconnect_worker(2);
+  EXPECT_EQ(cluster.get_worker(1).gangs.size(), 1U);
+}
+
 TEST_F(GangStageTest, AbortsWithoutStoreButLaunchesOnlyDurableAttempt) {
   const proto::LaunchGang gang = start_gang();
   cluster_.hold_transactions(true);

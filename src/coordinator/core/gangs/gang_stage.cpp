@@ -6,7 +6,6 @@
 #include "common/failure_message.h"
 #include "common/gang_tree.h"
 #include "common/message_limits.h"
-#include "common/rank_resources.h"
 
 namespace lockstep::coordinator {
 namespace {
@@ -83,64 +82,6 @@ void GangStage::handle_fragment_ready() {
   if (!batches_.has_batched_input() || is_committed_) return;
   batches_.schedule_send();
   if (batches_.is_sealed()) request_plan();
-}
-
-GangRequest GangStage::make_request() const {
-  return {.rank_count = spec_.process_count(),
-          .previous_nodes = attempts_.list_nodes(),
-          .avoided_workers = retry_policy_.get_avoided_workers(),
-          .minimum_rank_count = spec_.minimum_rank_count(),
-          // This and every worse defect delays all ranks.
-          .shrink_severity = proto::WORKER_DEFECT_SLOW_PROCESSOR,
-          .rank_resources = get_rank_resources(spec_),
-          .shrinks_at_once = spec_.defers_reservation(),
-          .defers_slots = spec_.defers_slots(),
-          .spare_workers = spares_.get_workers()};
-}
-
-void GangStage::request_slots() {
-  const bool can_start = inputs_.are_readable(kAllPartitions) && can_commit_producers() &&
-                         (!attempts_.get_last_commit() || attempts_.get_last_commit()->is_readable()) &&
-                         batches_.are_ancestor_gangs_committed() &&
-                         !(batches_.has_batched_input() && owner_.is_waiting_for_lost_data());
-  if (!can_start || ready_time_ == 0) ready_time_ = can_start ? context_.clock.get_unix_time() : 0;
-  const bool can_launch = can_start && !retry_delay_.is_pending() && !release_wait_.is_pending();
-  const bool defers_reservation =
-      spec_.defers_reservation() && std::ranges::any_of(inputs_.edges, [](const StageInput& input) {
-        return input.producer == nullptr && !input.dataset->is_fragment_count_final();
-      });
-  GangRequest request = make_request();
-  request.is_retry = !attempts_.get_history().attempts().empty();
-  request.can_load = can_launch && spec_.defers_slots();
-  request.is_ready = can_launch && (!spec_.defers_slots() || batches_.is_complete());
-  request.reserves_slots =
-      (spec_.reserves_slots() && !defers_reservation && !owner_.is_waiting_for_lost_data()) ||
-      (can_start && (request.is_retry || spec_.defers_slots()));
-  health_monitor_.set_reservation_testing(request.reserves_slots && !can_start);
-  connection_preparer_.set_enabled(request.reserves_slots && !can_start);
-  if (request.is_ready || request.reserves_slots) {
-    context_.scheduler.request_gang(key_, request);
-  } else {
-    context_.scheduler.withdraw_gang(key_);
-  }
-  // The producers of a loading gang run on its own reservation.
-  if ((request.is_ready || request.reserves_slots) && !spec_.defers_slots()) return reserve_producer_slots();
-  context_.scheduler.set_producer_slot_count(key_, 0);
-}
-
-void GangStage::request_loading_slots() {
-  GangRequest request = make_request();
-  request.is_retry = attempts_.get_last_attempt().info().attempt_number() > 1;
-  request.is_ready = batches_.is_complete();
-  request.reserves_slots = true;
-  request.loading_nodes = request.previous_nodes;
-  context_.scheduler.request_gang(key_, request);
-  health_monitor_.set_reservation_testing(!request.is_ready);
-}
-
-void GangStage::reserve_producer_slots() {
-  context_.scheduler.set_producer_slot_count(key_,
-                                             batches_.needs_task_slots() ? spec_.producer_slot_count() : 0);
 }
 
 std::string GangStage::describe_retry() const {

@@ -298,8 +298,10 @@ void WorkerService::handle_process_output(WorkerId worker_id, const proto::Proce
 void WorkerService::handle_connection_closed(ConnectionId connection_id) {
   const std::optional<WorkerId> worker_id = context_.membership.find_worker(connection_id);
   if (!worker_id) return;
-  // Healthy workers close their connections to a coordinator that is paused, overloaded or cut off.
+  // Healthy workers close their connections to a coordinator that is paused, overloaded or cut off, and
+  // to one that has a successor without knowing it.
   if (context_.is_recovering || context_.clock.has_paused_within(context_.options.timeouts.worker_timeout) ||
+      context_.options.get_confirmation_age() >= context_.options.timeouts.get_suspicion_timeout() ||
       context_.membership.has_recent_correlated_silence()) {
     context_.membership.disconnect_worker(*worker_id);
     if (context_.is_recovering) awaited_workers_.insert(*worker_id);
