@@ -25,7 +25,10 @@ Of 48 random scans with a factor of 0.9 or 1.1 (seeds 300 to 323), eight kept it
 | At a low dose a focus within 5% counted as evidence, although it was noise | 2 | The focus must be sharp, as at other doses |
 | A trial above twice the noise floor had no check | 4 | An alternative that fits 3% better gives the warning |
 
-Every alternative first had to fit 1% worse. That gave the warning to the gold balls, and to a correct low-dose scan whose error does have its minimum at the stated scale. Strong phases of 2 rad remain open: their trials of 40 rounds have not converged, and prefer a smaller scale whatever the right one is.
+Every alternative first had to fit 1% worse. That gave the warning to the gold balls, and to a correct low-dose scan whose error does have its minimum at the stated scale.
+
+Three of those 48 still keep the wrong scale without a warning. Of 48 fresh ones (seeds 324 to 347), 14 were wrong by more than 5% without a warning before, and 6 are now. Most have a phase of 1 or 2 rad, for which trials
+of 40 rounds have not converged and prefer a smaller scale. As a cost, 86 of 200 fresh correct scans (seeds from 150000) get the warning, against 69 of 200 before. None of them got another scale or other axes, or lost a frame.
 
 ## Integer sums at 1.5 million frames
 
