@@ -25,7 +25,7 @@ def change_dtype(gang, scan):
 def omit_first_tile(gang, scan):
     image = np.full(scan.region_shape, 0.5)
     if scan.restore_checkpoint(None, image)[0] == 0:
-        scan._covered_tiles[0, 0] = False  # As if no rank of this attempt had had that tile.
+        scan._region.covered_tiles[0, 0] = False  # As if no rank of this attempt had had that tile.
         scan.save_checkpoint(1, None, np.ones(scan.region_shape))
         gang.wait_for_checkpoint()
         raise RuntimeError("injected failure")
