@@ -54,7 +54,7 @@ A run of 1,400 workers on a host that had lost half of its CPU time changed its 
 standby". Clients found no leader for 70 s, and workers were quarantined over 500 times.
 
 The reproductions had 140 workers and three coordinators, with the trace of `lockstep bench schedule`, on a 32-core host with a load average of about 100. A coordinator's share
-was enforced with SIGSTOP and SIGCONT, from a token bucket on its main thread's CPU time. Each row is one run of 50 to 70 s.
+was enforced with SIGSTOP and SIGCONT, from a token bucket on its main thread's CPU time, as `benchmarks/scheduling/throttled_failover.py` does. Each row is one run of 50 to 70 s.
 
 | CPU time | 9bbc7da | Now |
 |---|---|---|
