@@ -148,6 +148,35 @@ TEST_F(BatchedInputTest, FencesAnAttemptWhoseBatchANewLeaderComputesAgain) {
   EXPECT_THAT(send_commit(10, 1), HasErrorCode(ErrorCode::kAborted));
 }
 
+TEST_F(BatchedInputTest, ConsumingALostBatchCancelsItsQueuedRecomputation) {
+  // Its nodes fill four workers, and the other two hold the batch.
+  proto::JobSpec spec = make_job({{.process_count = 1},
+                                  {.input_stages = {0}},
+                                  {.kind = proto::STAGE_KIND_GANG, .process_count = 8, .input_stages = {1}}});
+  spec.mutable_stages(2)->mutable_inputs(0)->set_is_batched(true);
+  job_id_ = *cluster_.submit_job(spec);
+  start_attempt();
+  cluster_.finish_task(cluster_.list_tasks(0).at(0), {{0, "input"}});
+  request_batches(0);  // A silent worker would drop the batch.
+  std::set<uint32_t> holder_ids{1, 2, 3, 4, 5, 6};
+  for (const proto::GangNode& node : gang_.nodes()) {
+    holder_ids.erase(node.address().worker_id());
+    cluster_.get_worker(node.address().worker_id()).is_silent = true;
+  }
+  cluster_.finish_task(cluster_.list_tasks(1).at(0), {{0, "batch"}});
+  for (const proto::GangNode& node : gang_.nodes())
+    cluster_.get_worker(node.address().worker_id()).is_silent = false;
+  request_batches(1);
+  ASSERT_THAT(receive_batches(), ElementsAre(5));
+  ASSERT_OK(send_commit(1, 0));
+  for (const uint32_t worker_id : holder_ids) cluster_.crash_worker(worker_id);
+  ASSERT_OK(send_commit(2, 1));
+  cluster_.connect_worker(*holder_ids.rbegin());
+  cluster_.advance_time(1s);
+  EXPECT_THAT(cluster_.list_tasks(0), IsEmpty());
+  EXPECT_THAT(cluster_.list_tasks(1), IsEmpty());
+}
+
 TEST_F(BatchedInputTest, RejectsACheckpointThatMovesItsPositionBack) {
   start_job(2);
   finish_task(0);

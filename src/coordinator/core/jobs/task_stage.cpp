@@ -341,9 +341,10 @@ void TaskStage::accept_output(const Attempt& attempt, Fingerprint input_fingerpr
   const bool is_stored = output_.get_policy().replication_factor > 0;
   if (is_committed_ && is_stored) write_record();
   if (!is_committed_ && is_task_committed(task_index) && is_stored) write_pages(task_index, task_index + 1);
-  const Status size_status = check_manifest_size(
-      output_.get_description(), output_.get_manifest_size_bytes(),
-      is_stored ? kMaximumCoordinatorMessageSizeBytes : kMaximumUnstoredManifestSizeBytes);
+  const Status size_status =
+      check_manifest_size(output_.get_description(), output_.get_manifest_size_bytes(),
+                          is_stored && !is_stored_only_in_pages() ? kMaximumCoordinatorMessageSizeBytes
+                                                                  : kMaximumUnstoredManifestSizeBytes);
   if (!size_status.ok()) owner_.fail_job(size_status);
   if (!attempt.input_fingerprint) verify_adopted_output(task_index);
 

@@ -116,6 +116,8 @@ class TaskStage final : public StageController {
   bool stores_outputs(bool is_uncommitted = false) const;
   void write_record(bool is_uncommitted = false);
   void update_recorded_task_count();
+  /// Whether no record or message has the whole output, so that a gang's backlog may exceed their limit.
+  bool is_stored_only_in_pages() const;
   void write_pages(uint32_t first_index, uint32_t end_index);
   /// `manifest` is nullptr or empty if the record omits the output.
   void restore_output(uint32_t task_index, Fingerprint fingerprint, proto::Manifest* manifest);

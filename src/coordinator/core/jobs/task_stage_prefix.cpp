@@ -38,16 +38,28 @@ void TaskStage::release_fragments(uint32_t count) {
     return;
   LOCKSTEP_CHECK(count <= committed_fragment_count_);
   uint32_t first_index = std::exchange(released_fragment_count_, count);
-  while (first_index < count && output_.get_fragment_data(first_index) == nullptr) ++first_index;
-  if (stores_outputs()) write_pages(first_index, count);  // No record may name the released blocks.
   for (uint32_t index = first_index; index < count; ++index) {
     if (tasks_[index].state == TaskState::kRunning) kill_attempt(tasks_[index].attempt_id);
-    output_.reset_fragment(index, output_.get_fragment_fingerprint(index));
+    // A task whose output was lost must leave the queue before its own input is released.
+    if (tasks_[index].is_needed) request_plan();
   }
+  while (first_index < count && output_.get_fragment_data(first_index) == nullptr) ++first_index;
+  if (stores_outputs()) write_pages(first_index, count);  // No record may name the released blocks.
+  for (uint32_t index = first_index; index < count; ++index)
+    output_.reset_fragment(index, output_.get_fragment_fingerprint(index));
   update_recorded_task_count();
   for (const StageInput& input : inputs_.edges) {
     if (input.producer != nullptr && input.is_narrow()) input.producer->release_fragments(count);
   }
+}
+
+bool TaskStage::is_stored_only_in_pages() const {
+  const auto needs_whole_output = [this](const proto::StageInput& input) {
+    return input.has_stage_index() && input.stage_index() == key_.stage_index && !input.is_batched();
+  };
+  return !is_required() && std::ranges::none_of(consumers_, [&](const StageController* consumer) {
+    return std::ranges::any_of(consumer->get_spec().inputs(), needs_whole_output);
+  });
 }
 
 void TaskStage::write_pages(uint32_t first_index, uint32_t end_index) {
