@@ -41,6 +41,15 @@ TEST(MembershipTest, NewLeaderLosesNoWorkerWhileRegistrationsKeepArriving) {
   EXPECT_EQ(count_worker_losses(cluster), 10);
 }
 
+TEST(MembershipTest, LosesHundredsOfWorkersInConsecutiveTicks) {
+  ScriptedCluster cluster(600);
+  set_silent(cluster, 250, true);
+  cluster.advance_time(2500ms);
+  EXPECT_EQ(count_worker_losses(cluster), 100);
+  cluster.advance_time(200ms);
+  EXPECT_EQ(count_worker_losses(cluster), 250);
+}
+
 TEST(MembershipTest, LosesAFailedRackAfterTheWorkerTimeout) {
   ScriptedCluster cluster(40);
   set_silent(cluster, 8, true);
