@@ -34,3 +34,8 @@ The machines' speeds changed between the runs of a pair, so only runs with simil
 - Three modes with refined positions took 39.9 s in one run, 3.1 times the single-mode scan before it.
 
 I lost four minutes of the cluster by giving `facility init` a coordinator with a port, which `facility start` did not recognize as its host.
+
+## Second question
+
+The timelines showed that starved nodes were handed frames and could not pass them on, and that each attempt at a handoff cost a barrier. **Do the fixes remove both losses?** One host lacks the cores for
+25 workers with four each. The same 25 machines answer it. Because starved machines come and go, some runs also take 70% of each core of three machines with real-time threads.
