@@ -39,3 +39,27 @@ I lost four minutes of the cluster by giving `facility init` a coordinator with 
 
 The timelines showed that starved nodes were handed frames and could not pass them on, and that each attempt at a handoff cost a barrier. **Do the fixes remove both losses?** One host lacks the cores for
 25 workers with four each. The same 25 machines answer it. Because starved machines come and go, some runs also take 70% of each core of three machines with real-time threads.
+
+## Result at 141b19d
+
+Five pairs on 25 other machines, with AVX-512, a round trip of 2 ms and no background load. Each pair gave the same bits. The pool had starved machines in every run. In the last two pairs, three machines also lost 70% of each core to
+real-time threads, which count as other programs and do not show in the last column.
+
+| Seed | Version | Scan to image | Rounds | Ranks | Kernel and other programs | Withheld | Idle | MB/s sent | Slowest machines |
+|---|---|---|---|---|---|---|---|---|---|
+| 1011 | 9bbc7da | 19.6 | 18.0 | 35% | 8% | 10% | 46% | 10 | 0.41, 0.47, 0.57 |
+| 1011 | 141b19d | 11.5 | 9.8 | 70% | 12% | 9% | 8% | 24 | 0.49, 0.62, 0.63 |
+| 1012 | 9bbc7da | 20.2 | 18.7 | 34% | 9% | 13% | 44% | 10 | 0.35, 0.47, 0.50 |
+| 1012 | 141b19d | 10.8 | 9.2 | 71% | 11% | 8% | 9% | 25 | 0.46, 0.62, 0.63 |
+| 1013 | 9bbc7da | 21.0 | 19.5 | 33% | 9% | 10% | 48% | 10 | 0.43, 0.47, 0.61 |
+| 1013 | 141b19d | 10.2 | 8.8 | 74% | 11% | 7% | 8% | 26 | 0.57, 0.74, 0.80 |
+| 1014 | 9bbc7da | 25.4 | 23.7 | 27% | 16% | 10% | 47% | 8 | 0.28, 0.41, 0.51 |
+| 1014 | 141b19d | 11.8 | 9.9 | 68% | 18% | 7% | 7% | 23 | 0.50, 0.68, 0.78 |
+| 1015 | 9bbc7da | 20.7 | 19.0 | 33% | 16% | 7% | 44% | 8 | 0.38, 0.66, 0.70 |
+| 1015 | 141b19d | 11.1 | 9.4 | 69% | 18% | 6% | 6% | 24 | 0.66, 0.73, 0.74 |
+
+- **The fixes work.** Idle time fell from 44 to 48% to 6 to 9%, and the wait for object sums from 9 s to 0.4 s in the last two pairs. The scan was 1.7 to 2.2 times as fast.
+- The slowest machines were granted more in every new run. I do not know whether the version causes that or chance, so the factor may overstate the gain.
+- **Frames take only 49 to 57% of the cores' time** (`frame_time_share`), against 90% on `pinned`. With AVX-512 a frame is cheap, and the rest of a round is not: the ranks use about 70% of the cores. That difference is the next bottleneck.
+- The benchmark's limit (10.2 to 12.4 s) is above three of these times. It is computed from FFTW's speed, which the AVX-512 kernel exceeds, so it is no bound on such machines.
+- No run had a quiet pool, so the holders' cost without a slow machine was not measured again.
