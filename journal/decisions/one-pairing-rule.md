@@ -31,6 +31,10 @@ The test for a head and a tail that lost messages have joined had to stay too; i
 | 100,000 to 119,999 and 200,000 to 219,999 | 585,950 | 302,612 | 4,133 | 279,197 | 6 | 2 |
 
 The two wrong ones are one seed, 119321, with two losses of one period each; its foreign samples were those of lost frames. It is fixed and is now a test.
+20,000 further seeds found another, 7003192: an absent series, a stall of one period and an absent acquisition kept the counts equal. A short scan is now
+refused if the previous series' acquisition ended too early to be its own, which turns 0.2% of the correct pairings into errors.
+After that, 40,000 seeds from 9,000,000 and 10,000,000 (586,641 scans) had one wrong pairing, which is not fixed: seed 9000277, scans of 0.02 s with a standby,
+a loss and a gateway restart. Each batch of fresh seeds has so far found about one, all without `series_id`.
 Errors rose from about 35% to 48% of these heavily faulted scans. Undecidable means a short scan whose own acquisition and the other scan's frames were both absent; it has a warning.
 
 The result is smaller but not small: see `position_pairing.cpp` and `pairing_input.cpp`. Short scans and the count take about half of it.

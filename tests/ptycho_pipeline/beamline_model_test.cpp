@@ -317,10 +317,10 @@ void check_seed(uint32_t seed, std::map<char, int>& counts) {
 
 TEST(BeamlineModelTest, NoSeriesGetsOtherPositionsUnderRareCombinationsOfFaults) {
   std::map<char, int> counts;
-  for (const uint32_t seed :
-       {8309,  11461, 13849, 19012, 22765,  27845,  36152,  37929,  39924,  49881,   50239,   71957, 78607,
-        92129, 42629, 46219, 80542, 203136, 222282, 274708, 400564, 428055, 479205,  27933,   28153, 28177,
-        31971, 32067, 53918, 56726, 65585,  71860,  76112,  77509,  109571, 1001469, 1137745, 119321})
+  for (const uint32_t seed : {8309,   11461,  13849,  19012, 22765,  27845,   36152,   37929,  39924,  49881,
+                              50239,  71957,  78607,  92129, 42629,  46219,   80542,   203136, 222282, 274708,
+                              400564, 428055, 479205, 27933, 28153,  28177,   31971,   32067,  53918,  56726,
+                              65585,  71860,  76112,  77509, 109571, 1001469, 1137745, 119321, 7003192})
     check_seed(seed, counts);
   EXPECT_EQ(counts['U'], 0);
 }
@@ -384,6 +384,12 @@ TEST(BeamlineModelTest, DelayedAcquisitionDoesNotReplaceAnAbsentOne) {
   for (ModelScan& scan : model.scans)
     scan = {scan.start_time + 3.5, 0.5, scan.has_series, scan.has_acquisition};
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_beamline_model(model), ".E"), ".U");
+}
+
+// Known issue: scans of 0.02 s with a PandABox, a loss of both streams and a gateway restart.
+TEST(BeamlineModelTest, LossAndRestartGiveNoShortSeriesOtherPositions) {
+  std::map<char, int> counts;
+  EXPECT_NONFATAL_FAILURE(check_seed(9000277, counts), "+..WE");
 }
 
 // Known issue: each of these correct scans has the messages of one with wrong positions.

@@ -229,10 +229,21 @@ class SeriesPairer {
              std::ranges::none_of(input_.series, matches);
     };
     if (std::ranges::any_of(input_.chains, is_surplus) || !has_one_acquisition(series_) ||
-        (&series_ != input_.series.data() && !has_one_acquisition(*(&series_ - 1))) ||
+        (&series_ != input_.series.data() &&
+         (!has_one_acquisition(*(&series_ - 1)) || has_early_acquisition(*(&series_ - 1)))) ||
         compute_acquisition_deficit(input_, series_) != 0)
       return make_failure(kRefused, kCountError);
     return check_length(chains, kPairedShortSeries);
+  }
+
+  /// Returns whether the acquisition that counts for `series` ended too early to be its own. The own one may
+  /// then arrive with the next series.
+  bool has_early_acquisition(const Series& series) const {
+    return std::ranges::any_of(input_.chains, [&](const Chain& chain) {
+      return chain.owner == nullptr && is_counted_for(input_, series, chain) &&
+             chain.samples.last_time <
+                 series.get_frames(chain.get_gateway_id()).last_time - series.tolerance_seconds;
+    });
   }
 
   bool overlaps(const Chain& chain) const {
