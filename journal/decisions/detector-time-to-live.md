@@ -49,6 +49,9 @@ With packets above 1,400 bytes dropped, the primary's handshake succeeded and it
 
 In three series of 60 frames after the fault, 2 frames were lost; 1 when the link dropped everything.
 
+The probe expires: the sender's socket is an orphan, which Linux retransmits for about a minute and then deletes. After a cut of 90 s, the gateway
+stayed disconnected with its warning while the standby captured. `pipeline update` is then needed.
+
 ## The ingest threads
 
 At 2 GB/s with `retain = "cropped"` (10 s, 10 cores, CPU time of each thread from `schedstat`), the gateway's busiest thread used 44 to 52% of a core in the runs

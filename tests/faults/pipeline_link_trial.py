@@ -5,6 +5,7 @@
 It needs the namespaces of make_isolated_command.
 """
 
+import contextlib
 import sys
 from pathlib import Path
 
@@ -74,7 +75,8 @@ def cut_beamline_links(beamline):
             beamline.publisher.recv()
 
 
-def drop_large_packets(beamline):
+@contextlib.contextmanager
+def block_frames_to_primary(beamline):
     nft = [*beamline.cluster.network.get_command_prefix(ROUTER), "nft"]
     condition = f"oifname {beamline.gateway_workers[0]} tcp sport 9001 ip length gt 1000"
     rule = f"type filter hook forward priority 0; {condition} drop;"
@@ -83,12 +85,27 @@ def drop_large_packets(beamline):
     beamline.wait_for_subscription()
     beamline.detector.wait_for_open_connections(1)
     beamline.wait_for_warning("unequal MTUs")
-    for number in 1, 2:
-        beamline.send_scan(number)
-        beamline.check_scans(number)
-    # The rest of the abandoned connection proves that the link works again.
+    yield
     run_program(*nft, "delete table ip cut")
+
+
+def drop_large_packets(beamline):
+    with block_frames_to_primary(beamline):
+        pass
+    # The rest of the abandoned connection proves that the link works again.
     wait_for_gateways(beamline.pipeline)
+    beamline.detector.wait_for_open_connections(1)
+    while beamline.publisher.poll(0):
+        beamline.publisher.recv()
+    with block_frames_to_primary(beamline):
+        for number in 1, 2:
+            beamline.send_scan(number)
+            beamline.check_scans(number)
+    # The sender's kernel may have stopped retransmitting during the scans.
+    beamline.cluster.run("pipeline", "update", beamline.pipeline.definition_path)
+    wait_for_gateways(beamline.pipeline)
+    beamline.send_scan(3)
+    beamline.check_scans(3)
 
 
 def cut_gateways_from_cluster(beamline):

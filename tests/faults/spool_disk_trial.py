@@ -47,7 +47,10 @@ def main(directory):
         wait_until(lambda: [scan["state"] for scan in pipeline.get_status()["scans"]] == ["stored"])
         assert list_frame_counts(pipeline) == [1]
         filler.truncate(os.fstat(filler.fileno()).st_size - (40 << 20))  # The spool is then full at 16 MiB.
-    wait_until(lambda: list_frame_counts(pipeline) == [FRAME_COUNT])
+    try:
+        wait_until(lambda: list_frame_counts(pipeline) == [FRAME_COUNT])
+    finally:
+        print(pipeline.get_status())
 
 
 if __name__ == "__main__":
