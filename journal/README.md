@@ -12,26 +12,35 @@ A *superseded* decision describes a mechanism that the product no longer has.
 - [Ten consecutive scans](decisions/consecutive-scans.md): current
 - [What the correctness fixes cost](decisions/cost-of-correctness-fixes.md): current
 - [Where a gang's timeline is kept](decisions/timeline.md): current
+- [Where the main job's time goes at 9bbc7da](decisions/time-at-9bbc7da.md): current
+- [Slow machines on one host](decisions/pinned-benchmark.md): current
+- [Explaining a job's time](decisions/explain.md): current
 
 ## Rounds
 
-- [The cost of a round](decisions/solver-round.md): current
-- [Pipelined rounds](decisions/pipelined-rounds.md): current
+- [The cost of a round](decisions/solver-round.md): its barriers between ranks are superseded by [shared frames](decisions/shared-frames.md)
+- [Pipelined rounds](decisions/pipelined-rounds.md): current; several modes are now pipelined too
 - [What the engine offers to pipelined solvers](decisions/pipelining-interface.md): current
-- [Frame shares that follow each machine's speed](decisions/frame-shares.md): current
-- [Passing frames to a neighbour within a round](decisions/frame-offloading.md): current
+- [Frame shares that follow each machine's speed](decisions/frame-shares.md): its bisection is current; the borders are superseded by [shared frames](decisions/shared-frames.md)
+- [Passing frames to a neighbour within a round](decisions/frame-offloading.md): superseded by [shared frames](decisions/shared-frames.md)
 - [Step sizes, momentum and stale gradients](decisions/solver-step-rule.md): current
 - [Fewer bytes per round](decisions/integer-packing.md): current
+- [Shared frames](decisions/shared-frames.md): current
+- [Shared frames on separate machines](decisions/shared-frames-on-machines.md): current
+- [Sums whose contributors and owners change](decisions/counted-sums.md): current
 
 ## Frame kernel and model
 
-- [The frame kernel](decisions/solver-kernel.md): current
+- [The frame kernel](decisions/solver-kernel.md): current; subpixel positions are superseded by [interpolation](decisions/solver-interpolation.md)
 - [g++ 12 miscompiles a spilled AVX-512 mask](decisions/mask-spill-miscompilation.md): current
-- [Sub-pixel and refined positions](decisions/solver-positions.md): current
+- [Sub-pixel and refined positions](decisions/solver-positions.md): its design is superseded by [interpolation](decisions/solver-interpolation.md)
 - [Selecting the probe, the modes and the positions](decisions/solver-model-selection.md): current
 - [Searching the defocus](decisions/solver-defocus-search.md): current
 - [Recognizing a poor fit](decisions/solver-fit-diagnosis.md): current
 - [Excluding pixels and frames by the statistics of the scan](decisions/outlier-screening.md): current
+- [Interpolating the object instead of shifting the probe](decisions/solver-interpolation.md): current
+- [Fitting each frame's exposure](decisions/solver-exposure.md): current
+- [The cost of trials, and scales that they do not decide](decisions/solver-trial-cost.md): current
 
 ## Collectives
 
@@ -41,8 +50,9 @@ A *superseded* decision describes a mechanism that the product no longer has.
 - [Schedules between nodes](decisions/collective-schedules.md): current
 - [Collectives within a node](decisions/collectives-within-a-node.md): current
 - [Dense allreduce between machines](decisions/dense-allreduce-between-machines.md): current
-- [The CPU time of a round's collectives](decisions/node-allreduce-messages.md): current
-- [Which node sums a shared tile](decisions/region-owners.md): current
+- [The CPU time of a round's collectives](decisions/node-allreduce-messages.md): current for node allreduce, which the solver's rounds no longer use
+- [Which node sums a shared tile](decisions/region-owners.md): current for region allreduce, which the solver's rounds no longer use
+- [Sub-communicators](decisions/sub-communicators.md): current
 
 ## Gangs and failure detection
 
@@ -53,16 +63,23 @@ A *superseded* decision describes a mechanism that the product no longer has.
 - [One link monitor per worker](decisions/link-monitor.md): current
 - [Distinguishing a cut from a slow peer](decisions/path-probes.md): current
 - [One table of worker health](decisions/worker-health.md): current
+- [Gangs that read an open stream](decisions/open-streams.md): current
+- [The list of nodes travels down the tree](decisions/launch-over-the-tree.md): current
+- [Fencing a gang before its worker is lost](decisions/early-fencing.md): current
 
 ## Workers and the runtime
 
 - [How a worker creates processes](decisions/process-launch.md): current
 - [What a rank does itself, and what its worker does](decisions/runtime-and-worker.md): current
-- [Reusing a gang's input after an abort](decisions/input-reuse.md): current
+- [Reusing a gang's input after an abort](decisions/input-reuse.md): superseded by [retained memory](decisions/retained-memory.md)
 - [The files of a checkpoint](decisions/checkpoint-files.md): current
 - [Output that precedes a checkpoint](decisions/checkpointed-output.md): current
 - [Isolation of jobs](decisions/job-isolation.md): current
 - [Cores, GPUs and memory for each rank](decisions/rank-resources.md): current
+- [Retained memory](decisions/retained-memory.md): current
+- [The engine owns the loop over rounds](decisions/round-loop.md): current
+- [A version for the runtime protocol](decisions/runtime-protocol-version.md): current
+- [Warm templates](decisions/warm-templates.md): current
 
 ## Python, MPI and users' programs
 
@@ -72,6 +89,8 @@ A *superseded* decision describes a mechanism that the product no longer has.
 - [Users' Python, libraries and distributions](decisions/user-environments.md): current
 - [Users' Python solvers and filters](decisions/user-solvers.md): current
 - [Which mistakes are refused](decisions/user-mistakes.md): current
+- [MPI and torch.distributed in forked ranks](decisions/one-kind-of-rank.md): current
+- [The state of iterate_rounds in Python, and what remains of the guesses](decisions/python-round-loop.md): current
 
 ## Coordinator and scheduling
 
@@ -81,6 +100,8 @@ A *superseded* decision describes a mechanism that the product no longer has.
 - [Services that keep data on their worker](decisions/stateful-services.md): current
 - [Guarding the start of etcd members](decisions/etcd-guard.md): current
 - [Detecting a rollback of etcd](decisions/rollback-detection.md): current
+- [Bounding the leader's steps](decisions/bounded-steps.md): current
+- [Where a shuffle's index is kept](decisions/shuffle-index.md): current
 
 ## Storage
 
@@ -93,15 +114,19 @@ A *superseded* decision describes a mechanism that the product no longer has.
 
 ## Detector input and pipelines
 
-- [Capturing one detector socket into a spool](decisions/detector-capture.md): current
+- [Capturing one detector socket into a spool](decisions/detector-capture.md): current, except for the [time to live](decisions/detector-time-to-live.md)
 - [Compressing and filtering frames at 2 GB/s](decisions/frame-compression.md): current
 - [Rejecting frames without a threshold or a history](decisions/frame-filter.md): current
 - [Finding the beam centre](decisions/beam-center.md): current
 - [Reading HDF5 files safely and in parallel](decisions/file-input.md): current
 - [Metadata, exports and ordinary files](decisions/scan-files.md): current
-- [Keeping and pairing live positions](decisions/live-positions.md): current
+- [Keeping and pairing live positions](decisions/live-positions.md): its pairing is superseded by [one rule](decisions/one-pairing-rule.md)
 - [One controller that routes the gateways' spools](decisions/pipeline-controller.md): current
 - [Deciding that a series is complete](decisions/series-coordination.md): current
+- [Pauses, failed gateways and the detector's time to live](decisions/detector-time-to-live.md): current
+- [One rule for pairing live positions](decisions/one-pairing-rule.md): current
+- [Writing result files: deadlines and threads](decisions/result-files.md): current
+- [Archiving scans](decisions/archive.md): current
 
 ## Tests and audits
 
