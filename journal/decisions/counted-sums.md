@@ -22,7 +22,8 @@ able to take any frame. A node's share is the square of its lowest speed in the 
 
 I had expected the delay to dominate, because seven rounds at a quarter of the speed take 0.6 s. It does not: most slowdowns begin gradually, on machines that
 were already doubtful. The shortest delay loses more to its global wait than it gains. So the speeds can travel with the probe's sum, a slow node should keep a small share,
-and takeover matters only for a sudden fault.
+and I concluded that takeover matters only for a sudden fault. That last conclusion was wrong: the model's takeover began far too late to absorb the noise of a round, which is
+where [handoffs gain most](work-balancing.md).
 
 ## How an item enters a sum exactly once
 
@@ -70,6 +71,7 @@ Large sums use one tree for each column, as the node allreduce does.
 | A thread flushes the queue, even without background progress | Flush in `poll` | A relay that waits for a commit would hold the results that the follower needs for its vote |
 | A follower replays its results | Copy the state to it | Following costs about 2% of a round's CPU time, so a slow CPU catches up. The engine need not know the state |
 | Detaching is permanent, and drops the queue | Return with a copy of the state | Only a slow link needs it, and it costs one node's share. Not built |
+| A node measures its link by the median round trip of its own messages, from two one-way times whose clock difference cancels | The kernel's RTT; the owners' view of who is last | A shaper that drops packets leaves the RTT low, and lateness spreads to healthy nodes |
 
 ## CPU time
 
@@ -84,3 +86,6 @@ Large sums use one tree for each column, as the node allreduce does.
 The counted sum also clears the terms. Its first version was 20% slower than the planned one. I suspected the copies into and out of the message buffers, but a profile showed
 `std::ranges::copy`: with g++ 12 and a const source it is a loop over single bytes. The copies take 5% of the samples. The largest part is now the unpacking, which waits for the cache
 lines of the result.
+
+On 25 four-core machines, ten scans that sent 8 to 20 MB/s from each machine spent 8% to 12% of the cores in the kernel and in other programs: roughly 5%, and 0.4% for each MB/s. The exchange's own code had 2%.
+By my estimate, an entropy coder would save a fifth of the bytes, and a preview that only node 0 receives a hundredth. Neither was built.

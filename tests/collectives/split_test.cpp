@@ -141,9 +141,11 @@ TEST(SplitFailureTest, DetectsRootsThatEachNeedNoData) {
 TEST(SplitFailureTest, StatusPageNamesTheRankForWhichAGroupWaits) {
   for (const Placement& placement : {Placement{{2}}, Placement{{1, 1}}}) {
     std::optional<StatusPage> page;
+    std::latch ranks(2);
     const auto map_page = [&](CommunicatorOptions& options) {
       if (options.rank == 0)
         page = StatusPage::map_file(options.files.status_page.get(), placement.node_rank_counts[0]).value();
+      ranks.arrive_and_wait();
     };
     const auto run_rank = [&](Communicator& gang) -> Status {
       LOCKSTEP_ASSIGN_OR_RETURN(const auto group, gang.split(0, -int64_t{gang.rank()}));
