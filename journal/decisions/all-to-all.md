@@ -56,3 +56,8 @@ The grid was not measured between separate machines. [Collectives within a node]
 
 The large heap all-to-all within a node remains at 0.7 times Open MPI. Both make the same system calls, and [the variants tried](collective-profiles.md#heap-all-to-all-within-a-node)
 gained nothing. A further comparison with 3 ranks gave ratios from 0.75 to 6 on an overloaded machine, which shows nothing. The next attempt needs 8 idle cores.
+
+## Open: two nodes on one host
+
+While the MPI interposer was built, an all-to-all of heap buffers between two workers of four ranks on loopback took 3.3 times as long as Open MPI's, for blocks from 16 KiB to 8 MiB (17 ms against 5 ms at 1 MiB). It has not
+been profiled. The likely causes are that one rank drives the single connection of a node pair, and that heap pieces are staged on both sides.

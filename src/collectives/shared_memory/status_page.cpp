@@ -91,7 +91,7 @@ std::string_view get_name(std::span<const std::string_view> names, size_t index)
 std::string describe_type(const OperationArguments& arguments) {
   if (arguments.data_type != 0 || arguments.type_digest == 0)
     return std::string(get_name(kTypeNames, arguments.data_type));
-  for (const char* name : {"bool", "int8", "uint8", "int16", "uint16", "float16"}) {
+  for (const char* name : {"bool", "uint8"}) {
     if (compute_type_digest(name) == arguments.type_digest) return name;
   }
   return fmt::format("opaque_{:04x}", arguments.type_digest);
