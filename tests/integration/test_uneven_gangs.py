@@ -141,11 +141,11 @@ def test_refused_plan_and_refused_allocation_have_no_effect(run_gang):
 
 
 def test_retry_on_another_host_keeps_the_bits_of_a_sum(start_cluster, tmp_path):
-    def sum_and_fail_once(gang, _):
+    def sum_and_fail_twice(gang, _):
         total = gang.allreduce(np.random.default_rng(gang.rank).normal(size=1000))
         if gang.rank == 3:
             (tmp_path / f"sum-{gang.attempt_number}").write_bytes(total.tobytes())
-            if gang.attempt_number == 1:
+            if gang.attempt_number <= 2:  # A rank stays on its worker after the first kill.
                 os.kill(os.getpid(), signal.SIGKILL)
 
     cluster = start_cluster(worker_count=4, slot_count=1)
@@ -153,6 +153,6 @@ def test_retry_on_another_host_keeps_the_bits_of_a_sum(start_cluster, tmp_path):
     path.write_text(re.sub(r'listen_host = ".*"', 'listen_host = "127.0.0.1"', path.read_text()))
     cluster.start_extra_worker(5, "spare", slot_count=1)
     with connect_test_module(cluster, __name__) as client:
-        job = client.parallelize([0]).map_gang(sum_and_fail_once, 4).submit()
-        assert get_gang_stage(cluster.wait_for_job(job.job_id))["attempts"][1]["ranks"][3]["worker_id"] == 5
-    assert (tmp_path / "sum-1").read_bytes() == (tmp_path / "sum-2").read_bytes()
+        job = client.parallelize([0]).map_gang(sum_and_fail_twice, 4).submit()
+        assert get_gang_stage(cluster.wait_for_job(job.job_id))["attempts"][2]["ranks"][3]["worker_id"] == 5
+    assert (tmp_path / "sum-1").read_bytes() == (tmp_path / "sum-3").read_bytes()
