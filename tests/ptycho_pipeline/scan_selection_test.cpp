@@ -152,6 +152,15 @@ bool is_routed_to(const ScanStatus& scan, const ReportedPart& reported) {
   return is_accepted(scan, reported) && !needs_frame_indices(scan, reported, 60);
 }
 
+TEST(ScanSelectionTest, PartInAFullSpoolIsRoutedByTheFramesThatItHas) {
+  const ScanStatus scan = make_scan_without_start(20);
+  const Part part = make_started_series(112, 10);
+  ReportedPart reported{.gateway_id = 2, .part = &part, .indexed_until_time = part.end_time};
+  EXPECT_FALSE(is_routed_to(scan, reported));
+  reported.awaits_upload = true;
+  EXPECT_TRUE(is_routed_to(scan, reported));
+}
+
 TEST(ScanSelectionTest, RepeatedSeriesWithAPauseAfterItsStartMessageLeavesAScanWithoutOne) {
   const Part part = make_started_series(112, 0);
   for (const double time : {114, 171})

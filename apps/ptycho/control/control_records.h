@@ -111,8 +111,9 @@ struct GatewayReport {
   bool is_capturing = false;  ///< It may have or receive messages that this report omits.
   bool is_connected = false;
   bool is_position_source_connected = false;
-  bool is_blocked = false;  ///< Messages wait for its failed spool, and another gateway reads its socket.
-  bool is_leaving = false;  ///< It stops once another gateway reads its socket.
+  bool is_blocked = false;     ///< Messages wait for its failed spool, and another gateway reads its socket.
+  bool awaits_upload = false;  ///< Its spool is full, so its parts cannot grow before they have routes.
+  bool is_leaving = false;     ///< It stops once another gateway reads its socket.
   bool follows_failure = false;  ///< It was restarted, or has taken over from a silent gateway.
   bool has_stopped = false;
   uint64_t answered_query_number = 0;

@@ -218,7 +218,8 @@ void Controller::route_parts() {
                                   &part,
                                   gateway.report.start_time,
                                   gateway.report.follows_failure,
-                                  gateway.report.frames.indexed_until_time};
+                                  gateway.report.frames.indexed_until_time,
+                                  gateway.report.awaits_upload};
       if (!is_blocked && !record_.routes.contains(part.id)) {
         if (const std::optional<Route> route = select_route(reported)) record_.routes[part.id] = *route;
       }

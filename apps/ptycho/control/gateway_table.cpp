@@ -17,7 +17,7 @@ auto get_decisive_state(const GatewayReport& report) {
   }
   return std::tuple(parts, report.is_capturing, report.is_connected, report.is_position_source_connected,
                     report.is_leaving, report.has_stopped, report.answered_query_number,
-                    report.position_error.empty(), report.is_blocked);
+                    report.position_error.empty(), report.is_blocked, report.awaits_upload);
 }
 
 }  // namespace

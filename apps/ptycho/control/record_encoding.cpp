@@ -15,12 +15,15 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Part, id, end_sequence_number, h
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SpoolReport, spool_id, end_sequence_number,
                                                 indexed_until_time, parts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SpoolOrigin, job_id.value, options_digest)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
-    GatewayReport, revision, publication_time, spool_origin, job_id.value, socket_index, is_standby,
-    worker_id, pid, start_time, heartbeat_host, heartbeat_port, is_capturing, is_connected,
-    is_position_source_connected, is_leaving, follows_failure, has_stopped, answered_query_number, frames,
-    positions, message_count, malformed_message_count, malformed_message_error, forwarding_error,
-    position_error, spool_bytes, spool_free_bytes, spool_capacity_seconds, warnings, is_blocked)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GatewayReport, revision, publication_time, spool_origin,
+                                                job_id.value, socket_index, is_standby, worker_id, pid,
+                                                start_time, heartbeat_host, heartbeat_port, is_capturing,
+                                                is_connected, is_position_source_connected, is_leaving,
+                                                follows_failure, has_stopped, answered_query_number, frames,
+                                                positions, message_count, malformed_message_count,
+                                                malformed_message_error, forwarding_error, position_error,
+                                                spool_bytes, spool_free_bytes, spool_capacity_seconds,
+                                                warnings, is_blocked, awaits_upload)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Route, scan_name, stream_name, has_ended, is_released)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Acquisition, stream_name, gateway_id, part)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SeriesSummary, scan_name, number, announced_frame_count,

@@ -243,7 +243,7 @@ bool needs_frame_indices(const ScanStatus& scan, const ReportedPart& reported, d
   const double timeout_seconds = may_begin_paused_series(scan, reported)
                                      ? std::max(kPartPauseSeconds, idle_timeout_seconds)
                                      : kPartPauseSeconds;
-  return reported.is_reachable && reported.part->is_open() &&
+  return reported.is_reachable && !reported.awaits_upload && reported.part->is_open() &&
          reported.indexed_until_time < reported.part->end_time + timeout_seconds &&
          find_overlap(scan, reported) == Overlap::kPossible;
 }

@@ -20,6 +20,7 @@ struct ReportedPart {
   double gateway_start_time = 0;
   bool follows_failure = false;          ///< As in GatewayReport.
   double indexed_until_time = HUGE_VAL;  ///< As in SpoolReport.
+  bool awaits_upload = false;            ///< As in GatewayReport.
 };
 
 /// Returns the scan that is nearest in time among those that the part can belong to, or null.

@@ -368,9 +368,9 @@ void GatewayMachine::update_report() {
   const double spooled_until_time =
       std::min(frame_state_.spooled_until_time, position_state_.spooled_until_time);
   // A full spool needs the controller to route its parts, which it does only for a reachable gateway.
-  const bool awaits_upload = !options_.subscribes() && !is_spool_unreadable_ &&
-                             is_recent(spool_full_time_, from_seconds(kBlockedSeconds));
-  report_.is_blocked = has_spool_failed() && !awaits_upload &&
+  report_.awaits_upload = !options_.subscribes() && !is_spool_unreadable_ &&
+                          is_recent(spool_full_time_, from_seconds(kBlockedSeconds));
+  report_.is_blocked = has_spool_failed() && !report_.awaits_upload &&
                        (policy_.has_successor() || !policy_.should_capture()) &&
                        (is_spool_unreadable_ || unix_time_ > spooled_until_time + kBlockedSeconds) &&
                        (options_.subscribes() || !is_recent(message_time_, from_seconds(kBlockedSeconds)));

@@ -9,4 +9,8 @@ A first guess, that the check had merely read the provisional version too early,
 
 **Fix.** A PUSH gateway whose spool is full of records stays reachable. The standby also takes 32 of 33 frames from a gateway whose spool has failed.
 
-**Test.** `test_frames_that_exceed_a_freed_spool_disk_reach_their_scan`.
+**A second deadlock** remained, and failed the test in two full CI runs. Load was the wrong guess: 24 runs on 8 cores passed, and 6 of 24 on an idle host hung. The controller delays the
+route of a part that might be a repeated series until the part grows or pauses. In a full spool it does neither. The test probably passed whenever the controller first saw the part while its gateway still counted as
+unreachable. The gateway now reports `awaits_upload`, which ends that delay; then none of 60 runs hung.
+
+**Tests.** `test_frames_that_exceed_a_freed_spool_disk_reach_their_scan`, `ScanSelectionTest.PartInAFullSpoolIsRoutedByTheFramesThatItHas`.
