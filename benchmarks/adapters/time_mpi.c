@@ -13,8 +13,6 @@ static void run_operation(const char* name, float* input, float* output, int cou
   if (strcmp(name, "broadcast") == 0) MPI_Bcast(output, count, MPI_FLOAT, 0, MPI_COMM_WORLD);
   if (strcmp(name, "allgather") == 0)
     MPI_Allgather(input, count, MPI_FLOAT, output, count, MPI_FLOAT, MPI_COMM_WORLD);
-  if (strcmp(name, "all_to_all") == 0)
-    MPI_Alltoall(input, count, MPI_FLOAT, output, count, MPI_FLOAT, MPI_COMM_WORLD);
 }
 
 static double time_calls(const char* name, float* input, float* output, int count, int call_count) {
@@ -35,7 +33,7 @@ int main(int argument_count, char** arguments) {
   for (int index = 1; index + 1 < argument_count; index += 2) {
     const char* name = arguments[index];
     const int count = atoi(arguments[index + 1]) / (int)sizeof(float);
-    const int has_blocks = strchr(name, '_') != NULL || strcmp(name, "allgather") == 0;
+    const int has_blocks = strcmp(name, "reduce_scatter") == 0 || strcmp(name, "allgather") == 0;
     const size_t total_count = (size_t)count * (has_blocks ? rank_count : 1);
     float* input = malloc(total_count * sizeof(float));
     float* output = calloc(total_count, sizeof(float));

@@ -42,3 +42,7 @@ if __name__ == "__main__":
         seconds = time_calls(operation, 3 + int(0.05 / time_calls(operation, 1)))
         if distributed.get_rank() == 0:
             print(name, size_bytes, seconds)
+    # Without an orderly end, Gloo sometimes aborts while the interpreter exits.
+    distributed.barrier()
+    del operation
+    distributed.destroy_process_group()
