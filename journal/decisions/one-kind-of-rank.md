@@ -19,6 +19,15 @@ libpmix 4.2 and 5.0, and runs with a 4.2 server and the clients of Open MPI 4.1 
 
 PMI-1 costs a socket pair for each rank. It travels with `StartRank`, like `MASTER_PORT`, which other nodes learn only at the start fence.
 
+The wire-up of 3,200 ranks that use neither library, on 70 workers and 10 cores of a busy host, in six alternating series of five:
+
+| | Median of each series (s) | CPU time of the workers and their ranks for one gang (s) |
+|---|---|---|
+| Before | 0.59 to 0.90 | 6.5 to 7.4 |
+| After | 0.58 to 0.73 | 6.3 to 7.2 |
+
+The watch of TCP connections below is off on one host, so its cost is not in these figures.
+
 ## An import that initializes MPI
 
 PtyPy reads `COMM_WORLD.size` while it is imported, which happens in the process that forks the ranks.

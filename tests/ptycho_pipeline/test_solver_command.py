@@ -1,6 +1,7 @@
 """Users' solvers that communicate by themselves: --solver-command, --solver-option and ptycho.open_scan."""
 
 import json
+import os
 import shutil
 import sys
 
@@ -56,7 +57,7 @@ OPTIONS = ["regularization=0.05", "engine=a=b"]
 
 @pytest.fixture(autouse=True)
 def python_path(monkeypatch):
-    monkeypatch.setenv("PYTHONPATH", str(BUILD_DIRECTORY / "python"))
+    monkeypatch.setenv("PYTHONPATH", os.path.relpath(BUILD_DIRECTORY / "python"))
 
 
 @pytest.fixture(scope="module")
@@ -155,6 +156,7 @@ def test_pipeline_runs_a_command_and_keeps_its_result(shared_cluster, small_scan
         (["--solver", "{}:solve_scan", "--solver-command", "true"], "exclude each other"),
         (["--solver", "{}:solve_scan", "--solver-option", "key"], "must have the form KEY=VALUE"),
         (["--solver-option", "key=1"], "--solver-option needs"),
+        (["--collectives", "lockstep"], "needs an MPI program"),
         (["--solver", "none"], "applies only to a pipeline"),
         (["--solver-command"], "expected a program"),
         (["--solver-command", "true"], "the solver's output lacks"),

@@ -1,6 +1,9 @@
 #include "ptycho/job/user_code.h"
 
+#include <fmt/format.h>
+
 #include <nlohmann/json.hpp>
+#include <sstream>
 
 #include "lockstep/local_cluster.h"
 #include "ptycho/formats/files/file_io.h"
@@ -69,7 +72,22 @@ Status check_solver_options(const UserCode& code) {
     return make_input_error("--solver and --solver-command exclude each other");
   if (!code.solver_options.empty() && !code.has_solver())
     return make_input_error("--solver-option needs a function in --solver, or --solver-command");
+  const auto collectives = code.solver_environment.find("LOCKSTEP_COLLECTIVES");
+  if (collectives != code.solver_environment.end() && collectives->second == "lockstep" &&
+      code.solver_command.empty())
+    return make_input_error("--collectives lockstep needs an MPI program in --solver-command");
   return parse_solver_options(code.solver_options).status();
+}
+
+/// A pipeline's program runs in another directory than the command that started it.
+std::string make_search_path_absolute(const std::string& search_path) {
+  std::vector<std::string> directories;
+  std::istringstream entries(search_path);
+  for (std::string entry; std::getline(entries, entry, ':');) {
+    std::error_code error;
+    directories.push_back(std::filesystem::absolute(entry.empty() ? "." : entry, error));
+  }
+  return fmt::format("{}", fmt::join(directories, ":"));
 }
 
 }  // namespace
@@ -85,7 +103,7 @@ Status prepare_user_code(UserCode& code) {
   if (std::error_code error; code.working_directory.empty())
     code.working_directory = std::filesystem::current_path(error);
   if (const char* python_path = std::getenv("PYTHONPATH"); python_path && !code.solver_command.empty())
-    code.solver_environment["PYTHONPATH"] = python_path;
+    code.solver_environment["PYTHONPATH"] = make_search_path_absolute(python_path);
   code.module_directories.clear();
   LOCKSTEP_RETURN_IF_ERROR(prepare_function("--solver", code.solver, code.module_directories));
   LOCKSTEP_RETURN_IF_ERROR(prepare_function("--filter", code.filter, code.module_directories));
