@@ -14,8 +14,8 @@ A gang that uses neither library must not pay for them: 400 PMIx servers had alr
 | **When a rank connects** | Chosen, also for executed ranks. The worker listens on a port, and writes the clients' variables itself |
 
 libpmix cannot be given a socket. Forwarding the bytes to its own port would add two context switches to each request. Replacing its listener in an interposed `listen` lets it accept the waiting clients before
-their registration, and it refuses those. So `listen` installs an empty epoll descriptor, which gets the worker's listener after the registration, and `accept` accepts from that one. This was read from
-libpmix 4.2 and 5.0, and runs with a 4.2 server and the clients of Open MPI 4.1 and 5.0. A server with libpmix 5 has not been run.
+their registration, and it refuses those. So `listen` installs an empty epoll descriptor, which gets the worker's listener after the registration, and `accept` accepts from that one. It runs with
+servers of libpmix 4.2 and 5, each with the clients of Open MPI 4.1 and 5.0. The worker first also passed `PMIX_VERSION` from the build, which would have been 0 in the portable archive. Clients need no such variable.
 
 PMI-1 costs a socket pair for each rank. It travels with `StartRank`, like `MASTER_PORT`, which other nodes learn only at the start fence.
 

@@ -1,5 +1,3 @@
 lockstep_add_library(lockstep_worker_server lockstep_cluster lockstep_health_driver lockstep_process
                      lockstep_status_page lockstep_storage_node lockstep_worker_core)
 add_dependencies(lockstep_worker_server lockstep-cleanup lockstep-pmix-server)
-set_source_files_properties(pmix_front_end.cpp PROPERTIES COMPILE_DEFINITIONS
-                                                          LOCKSTEP_PMIX_VERSION="${pmix_VERSION}")

@@ -60,11 +60,11 @@ Status PmixFrontEnd::open_port(Callback on_connection) {
 }
 
 Environment PmixFrontEnd::make_client_environment() const {
-  // PMIx_server_setup_fork sets the same variables, but only in a running server.
+  // PMIx_server_setup_fork sets the same variables, but only in a running server. Without PMIX_VERSION,
+  // a client assumes the version in the name of the URI that it selects.
   const uint32_t node_index = launch_.machine.topology().node_index();
   Environment environment{{"PMIX_NAMESPACE", namespace_name_},
                           {"PMIX_HOSTNAME", fmt::format("node{}", node_index)},
-                          {"PMIX_VERSION", LOCKSTEP_PMIX_VERSION},
                           {"PMIX_GDS_MODULE", "hash"},
                           {"PMIX_SECURITY_MODE", "native"},
                           {"PMIX_BFROP_BUFFER_TYPE", "PMIX_BFROP_BUFFER_NON_DESC"},
