@@ -62,7 +62,9 @@ class SumExchange {
   void start_region_sum(SumId id, std::span<const NodeRole> roles, const ArrayPatch& sums);
   /// Adds the terms of some items to a region sum in which this node is a relay or a leaf. An item counts
   /// once on each tile that its rectangle in `item_areas` touches, and these tiles are in this node's area
-  /// and in `terms`. They are zero when the call returns. `terms` does not overlap the memory of a result.
+  /// and in `terms`. They are zero when the call returns. `terms` does not overlap the memory of a result,
+  /// unless all calls for a sum pass its `sums`, which start as zeros. That is safe because a tile's result
+  /// follows its last item: write only the tiles of items that have not been added.
   ///
   /// It may be called any number of times for a sum. It sends a message to each owner of the touched tiles.
   void add_region_terms(SumId id, const ArrayPatch& terms, std::span<const Rectangle> item_areas);

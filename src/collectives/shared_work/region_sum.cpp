@@ -119,7 +119,10 @@ Status RegionSum::add_tile_row(const ArrayPatch& terms, const Rectangle& tiles, 
   UnpackMode run_mode = UnpackMode::kReplace;
   const auto move_run = [&] {
     const Rectangle area = layout_.get_elements(run);
-    if (!area.is_empty()) move_rows(get_patch_rows(terms, area), get_patch_rows(sums_, area), run_mode);
+    if (area.is_empty()) return;
+    const StridedRows source = get_patch_rows(terms, area);
+    const StridedRows destination = get_patch_rows(sums_, area);
+    if (source.data != destination.data) move_rows(source, destination, run_mode);
   };
   for (auto column = static_cast<int32_t>(tiles.column); column < tiles.end_column(); ++column) {
     const int32_t item_count = workspace_.item_counts.at(row, column);

@@ -27,7 +27,7 @@ GradientPass::GradientPass(Communicator& communicator, const NodeState& state, T
       queue_(&sums.get_queue()),
       pass_count_(&pass_count),
       plans_(state.rule.get_object_slot_count()) {
-  if (state.rule.object_delay == 0 && !state.sums_in_place) find_interior_frames();
+  if (state.rule.object_delay == 0 && !state.has_dense_sums) find_interior_frames();
 }
 
 void GradientPass::find_interior_frames() {
@@ -64,7 +64,7 @@ void GradientPass::start_round(const RoundPlan& plan) {
                        round_,
                        plan.pass.view_index,
                        {.computes_probe_gradient = false, .shifts_probe = plan.pass.options.shifts_probe},
-                       TermArray::kDiscarded};
+                       /*discards_terms=*/true};
   if (!is_interior_.empty()) {
     const auto interior =
         std::ranges::stable_partition(frame_indices, [&](uint32_t index) { return !is_interior_[index]; });
@@ -111,7 +111,7 @@ Result<PassWork> GradientPass::finish_frames() {
     start_own_frames(std::exchange(interior_frames_, {}));
   }
   // Packing and sending would keep the other ranks idle.
-  if (jobs_->get_team().get_rank_count() > 1 && state_->rule.object_delay > 0 && !state_->sums_in_place &&
+  if (jobs_->get_team().get_rank_count() > 1 && state_->rule.object_delay > 0 && !state_->has_dense_sums &&
       !plan.computes_weights && !plan.computes_probe_weights) {
     deferred_round_ = round_;
   } else {
@@ -175,8 +175,7 @@ Status GradientPass::process_received_frames() {
   const ItemBatch batch = queue_->take_received_items();
   // The sum of a round is complete only with these frames, so its plan and its view still exist.
   LOCKSTEP_CHECK(batch.round + state_->rule.object_delay >= round_);
-  RoundPlan plan = get_plan(static_cast<uint32_t>(batch.round));
-  plan.pass.terms = TermArray::kTemporary;
+  const RoundPlan& plan = get_plan(static_cast<uint32_t>(batch.round));
   LOCKSTEP_ASSIGN_OR_RETURN(const FrameTotals totals, process_frames(plan.pass, batch.item_indices));
   record_totals(plan.pass.round, totals);
   jobs_->merge_terms(plan.pass);
@@ -197,7 +196,7 @@ void GradientPass::send_terms(const RoundPlan& plan, std::span<const uint32_t> f
   sums_->add_array_terms({SumKind::kObject, pass.round}, jobs_->get_object_terms(pass), frame_indices);
   if (!plan.computes_weights) return;
   jobs_->add_object_weights(WeightVersion::kNext, pass.view_index, frame_indices);
-  sums_->add_array_terms({SumKind::kWeights, pass.round}, jobs_->get_weight_terms(), frame_indices);
+  sums_->add_array_terms({SumKind::kWeights, pass.round}, state_->object_weights, frame_indices);
 }
 
 void GradientPass::send_deferred_terms() {
@@ -253,7 +252,7 @@ Status GradientPass::measure_speed(const std::function<bool()>& is_done) {
 void GradientPass::start_weight_sum(SumKey key, WeightVersion version, uint32_t view_index) {
   sums_->start_array_sum(key, state_->object_weights);
   jobs_->add_object_weights(version, view_index, queue_->get_assigned_items());
-  sums_->add_array_terms(key, jobs_->get_weight_terms(), queue_->get_assigned_items());
+  sums_->add_array_terms(key, state_->object_weights, queue_->get_assigned_items());
 }
 
 Result<int64_t> GradientPass::compute_error(FramePass pass) {

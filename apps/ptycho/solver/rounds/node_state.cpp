@@ -47,7 +47,7 @@ Result<NodeState> allocate_node_state(Communicator& communicator, const SolverPa
                             plan_object_region(communicator, state.frames, parameters.allreduce_mode));
   state.has_shared_groups =
       std::ranges::any_of(input.groups, [](const WorkGroup& group) { return group.holder_count > 1; });
-  state.sums_in_place = state.is_dense() || communicator.node_count() == 1;
+  state.has_dense_sums = state.is_dense() || communicator.node_count() == 1;
   const ScanSummary& scan = state.frames.scan;
   const size_t padded_pixel_count = state.get_probe_layout().get_block_count() * kBlockSize;
   const size_t block_count = model.mode_count * state.get_probe_layout().get_block_count();
@@ -72,10 +72,7 @@ Result<NodeState> allocate_node_state(Communicator& communicator, const SolverPa
   local.add_array(state.object_velocity, state.rule.object_gains.momentum > 0 ? element_count : 0);
   local.add_array(state.object_weights, element_count);
   for (std::span<int32_t>& sums : state.object_sums) local.add_array(sums, element_count);
-  for (const TermArray array : {TermArray::kCurrent, TermArray::kTemporary, TermArray::kDiscarded}) {
-    const bool is_used = array == TermArray::kDiscarded ? state.has_shared_groups : !state.sums_in_place;
-    local.add_array(state.object_terms[static_cast<size_t>(array)], is_used ? element_count : 0);
-  }
+  local.add_array(state.discarded_terms, state.has_shared_groups ? element_count : 0);
   local.add_array(state.patch_weights, state.region.patches.size());
   local.add_array(state.node_errors, parameters.round_count + 1);
   local.add_array(state.error_sums, parameters.round_count + 1);

@@ -41,20 +41,13 @@ struct ReplicatedScalars {
   std::array<ProbeSumHeader, kMaximumPendingProbeSumCount> probe_sum_headers{};
 };
 
-/// Selects one of NodeState::object_terms.
-enum class TermArray : uint8_t {
-  kCurrent,    ///< For the frames of the current round.
-  kTemporary,  ///< For terms that are sent as soon as they are computed.
-  kDiscarded,  ///< For frames that only measure the node's speed.
-};
-
 struct NodeState {
   SolverParameters parameters;
   UpdateRule rule;
   NodeFrames frames;
   bool has_shared_groups = false;  ///< Whether any frame of the scan has several holders.
-  /// Whether the object's terms are added to the arrays of their sums, which are then summed as dense arrays.
-  bool sums_in_place = false;
+  /// Whether the object's sums are dense sums, as they also are on a single node.
+  bool has_dense_sums = false;
   ObjectRegion region;
   ScanModel model;
   /// Set in a trial: this many last frames add only to the error, and the others only to the gradients.
@@ -74,8 +67,8 @@ struct NodeState {
   std::span<float> object;
   std::span<float> object_velocity;             ///< Empty without momentum.
   std::vector<std::span<int32_t>> object_sums;  ///< By slot.
-  /// By TermArray. Zero except between a frame and the sending of its terms. Empty if unused.
-  std::array<std::span<int32_t>, 3> object_terms;
+  /// For the frames that only measure the node's speed. Empty without `has_shared_groups`.
+  std::span<int32_t> discarded_terms;
   std::span<int32_t> object_weights;   ///< In the real parts. Zero unless new weights are being summed.
   std::span<float> object_step_sizes;  ///< Real, with rows of region.stride.
   std::span<float> patch_weights;      ///< The greatest weight in each of the region's patches.
@@ -94,7 +87,7 @@ struct NodeState {
 
   bool is_dense() const { return parameters.allreduce_mode == AllreduceMode::kDense; }
   /// A dense sum takes each node's terms only once.
-  bool can_hand_off_frames() const { return has_shared_groups && !sums_in_place; }
+  bool can_hand_off_frames() const { return has_shared_groups && !has_dense_sums; }
   /// Returns the pixels that the frame can touch, with any correction.
   Rectangle get_frame_reach(size_t frame_index) const {
     const Position position = frames.get_held_positions()[frame_index];

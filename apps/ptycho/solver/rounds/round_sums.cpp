@@ -48,7 +48,7 @@ void RoundSums::write_reports(const NodeRoles& roles, std::span<SpeedReport> rep
 }
 
 void RoundSums::start_array_sum(SumKey key, std::span<int32_t> sums) {
-  if (state_->sums_in_place) {
+  if (state_->has_dense_sums) {
     dense_array_roles_.emplace(key.get_id(), get_roles());
     return;
   }
@@ -57,11 +57,11 @@ void RoundSums::start_array_sum(SumKey key, std::span<int32_t> sums) {
                              state_->region.make_array_patch(sums, state_->region.area));
 }
 
-void RoundSums::add_array_terms(SumKey key, std::span<int32_t> terms,
+void RoundSums::add_array_terms(SumKey key, std::span<int32_t> sums,
                                 std::span<const uint32_t> frame_indices) {
   post_messages();
-  if (state_->sums_in_place) {
-    start_dense_sum(key, dense_array_roles_.extract(key.get_id()).mapped(), terms);
+  if (state_->has_dense_sums) {
+    start_dense_sum(key, dense_array_roles_.extract(key.get_id()).mapped(), sums);
     return;
   }
   if (frame_indices.empty()) return;
@@ -69,8 +69,7 @@ void RoundSums::add_array_terms(SumKey key, std::span<int32_t> terms,
   areas.reserve(frame_indices.size());
   for (const uint32_t index : frame_indices)
     areas.push_back(convert_to_planar(state_->get_frame_reach(index)));
-  exchange_.add_region_terms(key.get_id(), state_->region.make_array_patch(terms, state_->region.area),
-                             areas);
+  exchange_.add_region_terms(key.get_id(), state_->region.make_array_patch(sums, state_->region.area), areas);
 }
 
 void RoundSums::start_dense_sum(SumKey key, std::span<const NodeRole> roles, std::span<int32_t> values) {

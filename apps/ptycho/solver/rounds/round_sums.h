@@ -47,11 +47,11 @@ class RoundSums {
   /// Writes this node's part of the `reports` of a probe sum with `roles`.
   void write_reports(const NodeRoles& roles, std::span<SpeedReport> reports);
 
-  /// Starts a sum over the object with the current roles. Its result replaces `sums`.
+  /// Starts a sum over the object with the current roles. The node adds its terms to the zeroed `sums`, and a
+  /// tile's result replaces them once the terms of all its frames are sent.
   void start_array_sum(SumKey key, std::span<int32_t> sums);
-  /// Sends and clears the `terms` of these frames. With NodeState::sums_in_place a sum needs exactly one
-  /// call, whose `terms` are its `sums`. Otherwise it takes any number.
-  void add_array_terms(SumKey key, std::span<int32_t> terms, std::span<const uint32_t> frame_indices);
+  /// Sends the terms of these frames. With NodeState::has_dense_sums, a sum needs exactly one call.
+  void add_array_terms(SumKey key, std::span<int32_t> sums, std::span<const uint32_t> frame_indices);
   void start_dense_sum(SumKey key, std::span<const NodeRole> roles, std::span<int32_t> values);
   /// False before the sum is started, and once this node is detached.
   bool is_complete(SumKey key) const;

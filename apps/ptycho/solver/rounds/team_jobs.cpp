@@ -84,7 +84,7 @@ void TeamJobs::start_job(const Job& job, size_t item_count, std::span<const uint
 bool TeamJobs::process_next_item() {
   const std::optional<size_t> index = team_.claim_item();
   const FrameJob* frame_job = index ? std::get_if<FrameJob>(&slot_->job) : nullptr;
-  set_in_frames(frame_job && frame_job->pass.terms != TermArray::kDiscarded);
+  set_in_frames(frame_job && !frame_job->pass.discards_terms);
   if (!index) return false;
   std::visit([&](const auto& job) { process_item(job, *index); }, slot_->job);
   team_.finish_item();
@@ -207,15 +207,7 @@ Duration TeamJobs::take_frame_cpu_time() {
 }
 
 std::span<int32_t> TeamJobs::get_object_terms(const FramePass& pass) const {
-  const NodeState& state = get_state();
-  return state.sums_in_place && pass.terms != TermArray::kDiscarded
-             ? state.get_object_sums(pass.round)
-             : state.object_terms[static_cast<size_t>(pass.terms)];
-}
-
-std::span<int32_t> TeamJobs::get_weight_terms() const {
-  const NodeState& state = get_state();
-  return state.sums_in_place ? state.object_weights : get_object_terms({.terms = TermArray::kTemporary});
+  return pass.discards_terms ? get_state().discarded_terms : get_state().get_object_sums(pass.round);
 }
 
 void TeamJobs::merge_terms(const FramePass& pass) {
@@ -246,8 +238,8 @@ void TeamJobs::add_object_weights(WeightVersion version, uint32_t view_index,
 }
 
 void TeamJobs::process_item(const ObjectWeightJob& job, size_t index) const {
-  accumulate_object_weights(views_[job.view_index], job.version, get_job_frames(), get_weight_terms(), index,
-                            kPartCount);
+  accumulate_object_weights(views_[job.view_index], job.version, get_job_frames(), get_state().object_weights,
+                            index, kPartCount);
 }
 
 void TeamJobs::add_probe_weights(const FramePass& pass, std::span<const uint32_t> frame_indices) {
@@ -315,6 +307,7 @@ void TeamJobs::merge_patch(const Accumulator& accumulator, const Rectangle& patc
   const ObjectRegion& region = get_state().region;
   const Rectangle tiles = region.tiling.get_touched_tiles(patch);
   const std::span<bool> is_changed = get_changed_tiles(accumulator, tiles, 0);
+  // Only changed tiles are accessed, because the others may already receive their sums.
   for (auto begin = std::ranges::find(is_changed, true); begin != is_changed.end();) {
     const auto end = std::find(begin, is_changed.end(), false);
     std::fill(begin, end, false);

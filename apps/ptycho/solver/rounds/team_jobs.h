@@ -11,11 +11,11 @@ namespace lockstep::ptycho {
 
 /// How frames are computed.
 struct FramePass {
-  uint64_t number = 0;  ///< From 1. Passes with equal numbers differ only in `terms`.
+  uint64_t number = 0;  ///< From 1. Passes with equal numbers are equal.
   uint32_t round = 0;
   uint32_t view_index = 0;
   PassOptions options;
-  TermArray terms = TermArray::kCurrent;
+  bool discards_terms = false;
 };
 
 /// Computes the object of one view from that of another, or of the same.
@@ -70,10 +70,9 @@ class TeamJobs {
 
   /// Returns the array to which the first rank adds the terms of `pass`.
   std::span<int32_t> get_object_terms(const FramePass& pass) const;
-  std::span<int32_t> get_weight_terms() const;
   /// Moves the other ranks' terms to the first rank's.
   void merge_terms(const FramePass& pass);
-  /// Adds the frames' illumination to get_weight_terms.
+  /// Adds the frames' illumination to `object_weights`.
   void add_object_weights(WeightVersion version, uint32_t view_index,
                           std::span<const uint32_t> frame_indices);
   /// Adds to the weights in the probe's sums of the pass's round.
