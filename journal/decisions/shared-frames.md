@@ -91,6 +91,17 @@ One-core nodes with bursts of 3 ms hid three defects, which timelines of 25 four
 | Starved nodes kept returning to work | Such a machine runs one thread, or a short burst, at full speed. I had timed single frames, and a follower's on one rank | The speed is the duration of the whole job, and a node without frames runs a whole share on all ranks |
 | 1.2 to 2 ms of each round lay between two runs of frames on healthy nodes | Each attempt to hand off waited for the frames in progress | Unclaimed frames are taken out and put back without a wait |
 
+With these changes, five pairs on 25 starved machines took 10.2 to 11.8 s, against 19.6 to 25.4 s with the old rules. In one of their timelines, the gaps between runs of frames had fallen to 0.03 ms a round.
+
+## Other scans
+
+`pinned --scale 0.32` on a shared host, with 100 rounds and the third trace, whose two slowest rows then hit 2 of only 8 nodes. Single runs, with equal bits: the spiral took 9.6 s without the trace and 11.3 s with it,
+and the wide probe 9.9 and 13.2 s.
+
+**`host` is slower.** `--scale 0.1` on four cores, beside 9bbc7da on four others of a shared host, took 3% to 7% longer in four pairs (17.3 to 17.9 s against 16.4 to 17.2 s), and up to 19% in pairs that were disturbed. It shares no frames, and
+other changes came between the two versions. Of about 3,000 more profile samples in 25,000, some 1,900 were in the frame kernel and 450 in the exchange's copies. I suspected cold arrays, because the terms had their own, and moved them back into the array of their sums.
+That is safe, since a tile's result follows its last frame, and saves 16 bytes a pixel, but **it gained no measurable time**. The context switches are equal. The cause is not found.
+
 ## A node that cannot follow
 
 A follower gets each sum and repeats the update, so it needs no catch-up while its link carries 20 MB/s. Otherwise it lags, and its late votes would stop the gang after four checkpoints. After about 20 rounds it is detached for the rest of the attempt:
@@ -107,6 +118,7 @@ The goal is 0.5 s. What remains is the five to seven rounds in which the others 
 
 - The sums of a region of 1.8 times the tiles cost about 2% of the cores on the test machines.
 - The set-up sends four copies of each frame, and waits for the slowest receiver: 0.4 s more on those machines. Loading during the scan would hide it.
+- The first 25 rounds on those machines took 49 ms each, and the later ones 31. The first speeds take effect in round 6; the scan could supply them earlier.
 - A rank that loses its CPU within a frame delays its node's merge. Its accumulator cannot be merged while it may still write.
 - Frames received for an earlier round are not handed on.
 
