@@ -100,7 +100,9 @@ and the wide probe 9.9 and 13.2 s.
 
 **`host` is slower.** `--scale 0.1` on four cores, beside 9bbc7da on four others of a shared host, took 3% to 7% longer in four pairs (17.3 to 17.9 s against 16.4 to 17.2 s), and up to 19% in pairs that were disturbed. It shares no frames, and
 other changes came between the two versions. Of about 3,000 more profile samples in 25,000, some 1,900 were in the frame kernel and 450 in the exchange's copies. I suspected cold arrays, because the terms had their own, and moved them back into the array of their sums.
-That is safe, since a tile's result follows its last frame, and saves 16 bytes a pixel, but **it gained no measurable time**. The context switches are equal. The cause is not found.
+That is safe, since a tile's result follows its last frame, and saves 16 bytes a pixel, but **it gained no measurable time**. The context switches are equal.
+Two pairs each, with the cores swapped, gave 16.9 s for 9bbc7da against 17.3 s for ba9b684, which precedes shared frames, and 15.0 s for that commit against 15.6 s for e10fdf4. The choice of cores changed a time by more
+than that, so the cause is not found. It needs alternating runs at full size on a quiet host.
 
 ## A node that cannot follow
 
