@@ -28,6 +28,7 @@ A *superseded* decision describes a mechanism that the product no longer has.
 - [Shared frames](decisions/shared-frames.md): current
 - [Shared frames on separate machines](decisions/shared-frames-on-machines.md): current
 - [Sums whose contributors and owners change](decisions/counted-sums.md): current
+- [Who computes an item: prediction and handoffs](decisions/work-balancing.md): current
 
 ## Frame kernel and model
 
@@ -91,6 +92,8 @@ A *superseded* decision describes a mechanism that the product no longer has.
 - [Which mistakes are refused](decisions/user-mistakes.md): current
 - [MPI and torch.distributed in forked ranks](decisions/one-kind-of-rank.md): current
 - [The state of iterate_rounds in Python, and what remains of the guesses](decisions/python-round-loop.md): current
+- [Lockstep's collectives under unmodified MPI programs](decisions/mpi-interposer.md): current
+- [The backend of torch.distributed, and tensors](decisions/torch-backend.md): current
 
 ## Coordinator and scheduling
 
