@@ -84,3 +84,9 @@ The waves of three modes exceed the L2 cache, and a tile reads 48 streams from t
 | The same, with the projection fused into the last mode's transform | 0.97 | 0.86 | 0.99 | 0.99 |
 
 The second needs three more copies of the tile's code for about 2%, and was not kept.
+
+## What stands in the way
+
+With 32 busy Zen 3 cores, three modes with refined positions cost 3.3 single-mode frames at a side of 128, 2.9 to 4.2 at 256 and 5.1 to 5.8 at 512. The solver on an overloaded Zen 4 host had 4.0 to 5.0 at 256.
+Instructions explain the first figure, and memory the others. A frame of 256 x 256 touches 1.5 MB each of waves, probe and probe sums, and 0.5 MB each of object, patch and object sums, while a busy core's share of the L3 cache is 2 to 4 MB.
+The probe's gradient adds 9% at 128 and 34% at 256. Untried: taking it from a rotating subset of the frames, fusing the filters, and skipping the adjoint for rows outside the beam.

@@ -257,3 +257,7 @@ residual's power bounds a term, and a row that exceeds the bound is computed who
 
 I expected the addition pipelines or the divider to be the limit, and neither was by itself. The remaining known gains change the bits or the work: one table of twiddles for both dimensions (6% of the operations), and omitting the backward
 horizontal pass of rows outside the beam (4%), after which a frame would no longer be transformed at full size.
+
+On a quiet 32-core Zen 3 host with all cores busy, the bound and the exposure's sum together changed a single-mode frame from 342 to 331 us at a side of 256, and **from 77.8 to 80.2 us at 128** (medians of six alternating runs).
+At 512 it went from 2,546 to 2,563 us, and with the probe's gradient from 3,132 to 2,860. At 128 the beam leaves almost no block dark, so the bound only adds instructions, and the flags had skipped some sums. Omitting it where few blocks are dark is untried.
+A run whose three-mode variants were longer had suggested 25% more at 512: the processes are not synchronized, so one variant's memory traffic slows the others.
