@@ -40,6 +40,24 @@ TEST(BeamlineModelTest, PairsEveryScanWithoutFaults) {
   }
 }
 
+TEST(BeamlineModelTest, PairsEveryLongScanOfAProgramWithoutFaults) {
+  for (const double duration : {3.0, 20.0, 2.0 * kModelFrameCount}) {
+    for (const double gap : {0.01, 0.3, 0.95, 1.1, 2.0, 8.0}) {
+      for (const uint32_t batch_size : {1U, 7U}) {
+        for (const double latency : {0.1, -duration / kModelFrameCount}) {
+          SCOPED_TRACE(testing::Message() << duration << ' ' << gap << ' ' << batch_size << ' ' << latency);
+          BeamlineModel model = make_regular_model(6, duration, duration + gap);
+          model.batch_size = batch_size;
+          model.position_latency = latency;
+          EXPECT_EQ(run_beamline_model(model), "++++++");
+          model.gateways.push_back({.clock_error = 0.2});
+          EXPECT_EQ(run_beamline_model(model), "++++++");
+        }
+      }
+    }
+  }
+}
+
 TEST(BeamlineModelTest, PairsABacklogWhosePositionsUploadFirst) {
   for (const bool sends_series_id : {false, true}) {
     BeamlineModel model = make_regular_model(300, 2, 3);
@@ -90,9 +108,9 @@ TEST(BeamlineModelTest, RefusesAnAcquisitionThatMissedATrigger) {
 }
 
 TEST(BeamlineModelTest, ClockErrorOfOnePeriodIsHarmlessAndSuchALatencyFails) {
-  for (const double duration : {0.02, 3.0}) {
+  for (const auto& [duration, has_pandabox] : {std::pair(0.02, true), {3.0, true}, {3.0, false}}) {
     BeamlineModel model = make_regular_model(5, duration, 4);
-    model.has_pandabox = true;
+    model.has_pandabox = has_pandabox;
     for (const double clock_error : {-4, 4}) {
       model.gateways = {{}, {.clock_error = clock_error}};
       EXPECT_EQ(run_beamline_model(model), "+++++");
@@ -110,7 +128,12 @@ TEST(BeamlineModelTest, SourceThatIsAlwaysAScanLateFailsEveryScan) {
         BeamlineModel model = make_regular_model(5, duration, duration + gap);
         model.batch_size = batch_size;
         model.position_latency = duration + gap;
-        EXPECT_EQ(run_beamline_model(model), "EEEEE") << duration << ' ' << gap << ' ' << batch_size;
+        for (const bool has_pandabox : {false, true}) {
+          if (has_pandabox && gap > 60) continue;  // The pairing assumes that a PandABox is never so late.
+          model.has_pandabox = has_pandabox;
+          EXPECT_EQ(run_beamline_model(model), "EEEEE")
+              << duration << ' ' << gap << ' ' << batch_size << ' ' << has_pandabox;
+        }
       }
     }
   }
@@ -299,9 +322,9 @@ uint32_t read_environment_number(const char* name, uint32_t default_value) {
 }
 
 /// A model with one gateway also runs with a standby.
-void check_seed(uint32_t seed, std::map<char, int>& counts) {
+void check_seed(uint32_t seed, bool has_pandabox, std::map<char, int>& counts) {
   std::vector<BeamlineModel> models{ModelGenerator(seed).generate_model()};
-  models[0].has_pandabox = !models[0].sends_series_id && seed % 3 > 0;
+  models[0].has_pandabox = !models[0].sends_series_id && has_pandabox;
   if (models[0].gateways.size() == 1 && !models[0].gateways[0].faults.empty()) {
     models.push_back(models[0]);
     models[1].has_standby = true;
@@ -320,17 +343,23 @@ TEST(BeamlineModelTest, NoSeriesGetsOtherPositionsUnderRareCombinationsOfFaults)
   for (const uint32_t seed : {8309,   11461,  13849,  19012, 22765,  27845,   36152,   37929,  39924,  49881,
                               50239,  71957,  78607,  92129, 42629,  46219,   80542,   203136, 222282, 274708,
                               400564, 428055, 479205, 27933, 28153,  28177,   31971,   32067,  53918,  56726,
-                              65585,  71860,  76112,  77509, 109571, 1001469, 1137745, 119321, 7003192})
-    check_seed(seed, counts);
+                              65585,  71860,  76112,  77509, 109571, 1001469, 1137745, 119321, 7003192}) {
+    check_seed(seed, /*has_pandabox=*/false, counts);
+    // LossAndRestartGiveNoShortSeriesOtherPositions has the omitted case.
+    if (seed != 222282) check_seed(seed, /*has_pandabox=*/true, counts);
+  }
   EXPECT_EQ(counts['U'], 0);
 }
 
 TEST(BeamlineModelTest, ClockErrorOfALongPeriodGivesNoSeriesOtherPositions) {
   std::vector<uint32_t> failed_seeds;
   for (uint32_t seed = 0; seed < 3000; ++seed) {
-    const BeamlineModel model = ModelGenerator(seed).generate_model(/*maximum_clock_error=*/15);
+    BeamlineModel model = ModelGenerator(seed).generate_model(/*maximum_clock_error=*/15);
     if (std::abs(model.gateways.back().clock_error) <= 5) continue;
-    if (run_beamline_model(model).find_first_of("WU?") != std::string::npos) failed_seeds.push_back(seed);
+    for (const bool has_pandabox : {false, true}) {
+      model.has_pandabox = has_pandabox;
+      if (run_beamline_model(model).find_first_of("WU?") != std::string::npos) failed_seeds.push_back(seed);
+    }
   }
   EXPECT_EQ(failed_seeds, std::vector<uint32_t>());
 }
@@ -386,10 +415,11 @@ TEST(BeamlineModelTest, DelayedAcquisitionDoesNotReplaceAnAbsentOne) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_beamline_model(model), ".E"), ".U");
 }
 
-// Known issue: scans of 0.02 s with a PandABox, a loss of both streams and a gateway restart.
+// Known issue: scans of 0.02 s with a PandABox, a loss or a pause, and a gateway restart.
 TEST(BeamlineModelTest, LossAndRestartGiveNoShortSeriesOtherPositions) {
   std::map<char, int> counts;
-  EXPECT_NONFATAL_FAILURE(check_seed(9000277, counts), "+..WE");
+  EXPECT_NONFATAL_FAILURE(check_seed(9000277, /*has_pandabox=*/true, counts), "+..WE");
+  EXPECT_NONFATAL_FAILURE(check_seed(222282, /*has_pandabox=*/true, counts), "EEEEEEEEEW");
 }
 
 // Known issue: each of these correct scans has the messages of one with wrong positions.
@@ -406,7 +436,7 @@ TEST(BeamlineModelTest, NoSeriesGetsOtherPositions) {
   const uint32_t first_seed = read_environment_number("LOCKSTEP_FIRST_SEED", 0);
   std::map<char, int> counts;
   for (uint32_t index = 0; index < read_environment_number("LOCKSTEP_SEED_COUNT", 3000); ++index)
-    check_seed(first_seed + index, counts);
+    check_seed(first_seed + index, /*has_pandabox=*/(first_seed + index) % 3 > 0, counts);
   for (const auto& [outcome, count] : counts) std::cout << outcome << ' ' << count << '\n';
   const int correct_count = counts['+'];
   EXPECT_LT(counts['U'], correct_count / 5000);

@@ -334,8 +334,9 @@ INSTANTIATE_TEST_SUITE_P(AllKinds, FrameKernelTest,
                                           testing::Values(FrameShape{32, 64}, FrameShape{21, 50})));
 
 TEST_P(FrameKernelTest, OmitsAnOutputWithoutChangingTheOthers) {
-  for (const std::optional<Position> fraction : {std::optional<Position>(), {{0.5, 0.2}}}) {
-    const FrameProblem problem(shape_, 2);
+  using Case = std::pair<uint32_t, std::optional<Position>>;
+  for (const auto& [mode_count, fraction] : {Case{1, {}}, {2, {}}, {1, {{0.5, 0.2}}}, {2, {{0.5, 0.2}}}}) {
+    const FrameProblem problem(shape_, mode_count);
     const FrameTerms all = run_kernel(kind_, problem, {.fraction = fraction});
     for (const auto& [has_object_sums, has_probe_sums] :
          {std::pair(true, false), {false, true}, {false, false}}) {

@@ -130,6 +130,7 @@ def test_error_decreases_with_a_small_beam_and_too_few_modes(
     # The last 9 rounds shift the probe instead of interpolating the object, which has another error.
     for model_errors in errors[:-9], errors[-9:]:
         assert max(model_errors / np.minimum.accumulate(model_errors)) < 1.1
+    assert errors[-1] < 1.4 * min(errors)
 
 
 STRONG_PHASE_FAILURE = pytest.mark.xfail(

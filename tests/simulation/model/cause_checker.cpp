@@ -26,8 +26,10 @@ void CauseChecker::check_abort(const proto::LaunchGang& launch, std::optional<Ti
   const AttemptKey key{launch.job_id(), launch.stage_index(), launch.attempt_number()};
   if (replaced_attempts_.contains(key)) return;
   if (cancelled_job_ids_.contains(launch.job_id())) return;
+  if (has_batched_input && preempted_attempts_.contains(key)) return;
   // Until a commit has recorded a task's batch, only the worker that ran it can report it to a new leader.
-  const bool may_lack_reports = has_batched_input && std::ranges::any_of(faults_, [](const Fault& fault) {
+  const bool may_lack_reports = has_batched_input && attempts_with_lost_input_.contains(key) &&
+                                std::ranges::any_of(faults_, [](const Fault& fault) {
                                   return fault.severity == Severity::kFailure && !fault.worker_ids.empty();
                                 });
   const bool has_cause = std::ranges::any_of(faults_, [&](const Fault& fault) {
@@ -79,8 +81,9 @@ void CauseChecker::check_log_line(const std::string& line) {
       const bool lacks_memory = line.find("GPUs or memory", position) != std::string::npos;
       kernel_.count_branch(lacks_memory ? "loading gang preempted for its memory"
                                         : "gang preempted for another reason");
-      replaced_attempts_.insert(key);
+      preempted_attempts_.insert(key);
     }
+    if (line.find("the input was lost") != std::string::npos) attempts_with_lost_input_.insert(key);
     check_saved_verdict(key);
     if (const uint32_t straggler_id = parse_number_after(line, "replace the straggler worker ")) {
       kernel_.count_branch("straggler replaced");

@@ -24,7 +24,8 @@ class CauseChecker {
   /// if it began before `start_time`, at which the node entered user code. A slowdown justifies only the
   /// replacement of a straggler. A node that `has_finished` its rounds may only have missed the
   /// acknowledgement of the output, so its verdict is saved, and asserted if the attempt is or becomes
-  /// fenced.
+  /// fenced. Only an attempt that `has_batched_input` may be preempted, or be fenced for lost input when a
+  /// coordinator fails long after a worker.
   void check_abort(const proto::LaunchGang& launch, std::optional<TimePoint> start_time, bool has_finished,
                    bool has_batched_input = false);
   /// A failure of one of the workers that it names must precede the abort cause in `failure`.
@@ -58,6 +59,8 @@ class CauseChecker {
   std::vector<Fault> faults_;
   std::set<uint64_t> cancelled_job_ids_;
   std::set<AttemptKey> replaced_attempts_;
+  std::set<AttemptKey> preempted_attempts_;
+  std::set<AttemptKey> attempts_with_lost_input_;
   std::set<AttemptKey> fenced_attempts_;
   std::set<AttemptKey> attempts_stopped_without_cause_;
 };

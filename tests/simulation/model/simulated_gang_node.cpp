@@ -282,7 +282,7 @@ void SimulatedGangNode::stop_ranks(bool is_committed) {
   if (is_committed) world_.checker.record_output_acknowledgement(attempt_id_);
   if (!is_committed)
     world_.causes.check_abort(machine_.launch(), start_time_, round_ == get_round_count(get_stage()),
-                              machine_.get_batches().has_batched_input());
+                              std::ranges::any_of(get_stage().inputs(), &proto::StageInput::is_batched));
   world_.checker.record_node_end(attempt_id_, worker_id_);
   lifetime_ = lifetime_.create_sibling();
   peers_.clear();
