@@ -61,3 +61,33 @@ A second reviewer read that change and found every check kept.
 
 A reviewer also read three later changes. The [split test of restored streams](../bugs/tests/restored-stream-test-fails-by-chance.md) and the fixture of the scan versions' tests are as strict.
 The expected failure for a PUB gateway's backlog is not quite: to save 30 s of CPU time, it has 250 scans with a limit of 100, and no longer 1,000 with the real limit.
+
+## Changes from 9bbc7da to 54b4a58
+
+`docs/guarantees.md` only gained promises. Tests that are not listed gained cases or followed a changed interface.
+
+**A regression.** With a PandABox, the beamline model's seeds 222282 and 9000277 give a scan of 0.02 s another scan's positions. The pairing of 9bbc7da gives
+no wrong positions for either, also with `has_pandabox`. Seed 222282 is a kept regression seed, and passed only because `seed % 3` made its source a JSON program. Both are now expected failures.
+
+| Test | Verdict | Reason |
+|---|---|---|
+| `cause_checker.cpp`, `may_lack_reports` | Was weaker; narrowed | After any worker's failure, a coordinator's fault justified every abort of a gang with batched input. Now it justifies only a fence for lost input, [which is intended](open-streams.md) |
+| `cause_checker.cpp`, preemption | Was weaker; narrowed | Any gang could be preempted. Now only one with batched input can. Nothing checks that its preemption was necessary |
+| `scenario.cpp`, `job_generator.cpp` | Other workload | Stream jobs rose from 25% to 40% of the jobs, with the same seed count. Every earlier branch is still required |
+| `beamline_model_test.cpp`, sources | Was weaker; restored | Several tests moved from a JSON source to a PandABox, or kept only JSON, whose short scans now always fail. The kept seeds, clock errors, late sources and long fault-free scans now run with both |
+| `beamline_model_test.cpp`, `position_pairing_test.cpp`, `test_live_positions.py` | **Weaker**, as [the one rule](one-pairing-rule.md) requires | Many doubtful scans fail instead of succeeding with a warning. A result that used to be withdrawn now stays, and counts as undecidable. The case of an earlier series at another gateway was removed |
+| `test_gateway.py`, `test_detector_ownership.py`, `test_stalled_connections.py`, `pipeline_link_trial.py` | Equal assertions, **narrower** | They set the former time to live of 1.3 s, so none of them has a takeover at the default of 10 s. A unit test checks the failed connection's share of 1/33 |
+| `test_spool_faults.py` | Equal | The fault still lasts 4 s, and delays every sample beyond the tolerance |
+| `test_resumed_output.py` | **Weaker**, as [required](python-round-loop.md) | Three programs that break the manual's rule for headers get an error instead of a correction. The case with another rank count is stricter |
+| `test_uneven_gangs.py`, `test_hosted_gangs.py` | Equal | They reach the same state by a second kill and by `MPI_Init` |
+| `test_early_release_runtime.py` | Removed with its code | [Such programs are refused](runtime-protocol-version.md), and a test checks the error |
+| `test_replayed_gang.py` | **Weaker** | The replay remains, but no test checks that its second call gets unchanged captured values |
+| `input_cache_test.cpp` | Equal | `retained_memory_test.cpp` has each case |
+| `frame_kernel_test.cpp` | Was weaker; restored | `OmitsAnOutputWithoutChangingTheOthers` had lost the single mode. The tolerance for many modes is stricter |
+| `test_error_decreases_with_a_small_beam_and_too_few_modes` | **Weaker**; bounded | The limit of 1.1 omits the change of model, where the error rises by a factor of 1.6 to 2.7. The last error is up to 1.27 times the least, and now has a limit of 1.4 |
+| `FrameBalancerTest`, `frame_offloader_test.cpp` | Replaced with their mechanism; **looser** | `WorkBalancerTest` allows 12 reports instead of 8 to balance. After a slow report it allows 16 and 15% of a share, instead of 3 and 5% of a round |
+| `test_frame_screening.py` | Stricter | An expected failure for a rejection became a comparison of images |
+| `storage_catalog_test.cpp`, `storage_service_test.cpp` | Equal | One names the only remaining key, and the other still corrupts the first source |
+
+With the narrowed checker, the simulator's seeds 1,000 to 6,999 have one violation, of a check that did not change. In seed 2670 the leader replaces a worker without a recent fault as a straggler,
+for a packet loss of 1.2%, while other workers have faults. It has not been analyzed.
