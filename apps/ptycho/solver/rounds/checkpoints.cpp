@@ -76,6 +76,10 @@ Status CheckpointSaver::save_checkpoint() {
 }
 
 Status CheckpointSaver::save_remaining_checkpoints() {
+  // A node that stores patches has copied their pending sums before it can be detached.
+  LOCKSTEP_CHECK(!save_round_ || patches_.empty() ||
+                 reconstruction_->get_round() >=
+                     std::min(checkpoint_round_ + state_->rule.object_delay, *save_round_));
   if (save_round_) LOCKSTEP_RETURN_IF_ERROR(save_checkpoint());
   const uint64_t interval = state_->parameters.checkpoint_interval;
   if (interval == 0) return {};

@@ -276,9 +276,11 @@ Status Reconstruction::handle_role_changes(NodeRoles old_roles) {
     }
   }
   if (has_new_follower) run_->errors->end_range(round_, std::move(old_roles));
-  run_->errors->start_sums(round_ - std::min(round_, state_->rule.object_delay));
-  // A node's errors are the last that the others need from it.
-  return has_new_detached_node ? wait_for_error_sums(round_) : Status();
+  const uint32_t end_round = round_ - std::min(round_, state_->rule.object_delay);
+  run_->errors->start_sums(end_round);
+  // A node's errors are the last that the others need from it. A new follower must not send its errors
+  // earlier, because it could then be detached before it has copied the pending sums of a checkpoint.
+  return has_new_detached_node ? run_->errors->wait_for_sums(end_round) : Status();
 }
 
 Status Reconstruction::wait_for_error_sums(uint32_t end_round) {
