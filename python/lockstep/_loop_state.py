@@ -5,9 +5,12 @@ planned region allreduce. If it is still in the state at a checkpoint, the round
 a retry does too. Any other object is restored as a copy (docs/formats/python-records.md).
 """
 import collections
+import enum
+import functools
 import inspect
+import numbers
 from collections.abc import Collection
-from types import ModuleType
+from types import MemberDescriptorType, ModuleType
 from typing import Any
 
 import numpy as np
@@ -25,7 +28,21 @@ def is_constant(value: object) -> bool:
         return True
     if isinstance(value, tuple):
         return all(map(is_constant, value))
-    return type(value).__hash__ not in (None, object.__hash__) and not hasattr(value, "__dlpack__")
+    if type(value).__hash__ in (None, object.__hash__) or hasattr(value, "__dlpack__"):
+        return False
+    if isinstance(value, (enum.Enum, numbers.Number, str, bytes, frozenset)):
+        return True
+    # A hash does not make attributes immutable: a frozen dataclass can hold an array.
+    return not hasattr(value, "load_state_dict") and not get_children(value)
+
+
+@functools.cache
+def has_slots(value_type: type) -> bool:
+    attributes = (attribute for base in value_type.__mro__ for attribute in vars(base).values())
+    return any(
+        isinstance(attribute, MemberDescriptorType) and hasattr(attribute.__objclass__, "__slots__")
+        for attribute in attributes
+    )
 
 
 def get_children(value: Any) -> dict[Any, Any] | None:
@@ -36,7 +53,10 @@ def get_children(value: Any) -> dict[Any, Any] | None:
         return value
     if isinstance(value, (list, tuple, collections.deque)):
         return dict(enumerate(value))
-    return None if isinstance(value, (set, bytearray)) else getattr(value, "__dict__", None)
+    value_type: type = type(value)
+    if isinstance(value, (set, bytearray)) or has_slots(value_type):
+        return None
+    return getattr(value, "__dict__", None)
 
 
 def set_children(target: Any, children: dict[Any, Any]) -> Any:
@@ -105,13 +125,13 @@ class LoopState:
             # An assignment to the caller's variable would bypass the checkpoint.
             raise TypeError(
                 f"{name} is a {type(state).__name__}, expected a dict or an object with attributes, such as "
-                "types.SimpleNamespace, that holds the values which the rounds change"
+                "types.SimpleNamespace, that has no __slots__ and holds the values which the rounds change"
             )
         self._state = state
         self._excluded_paths = {(name, key) for key in excluded_keys}
         self._objects: dict[Path, Any] = {}
         self._paths: dict[int, Path] = {}
-        self._add_object(state, (name,))
+        self._add_object(state, (name,), is_root=state is not None)
 
     def take_snapshot(self) -> Snapshot:
         """Return a picklable value that refers to the state's arrays."""
@@ -131,8 +151,8 @@ class LoopState:
         set_content(target, content, path)
         return target
 
-    def _add_object(self, value: object, path: Path) -> None:
-        if is_constant(value):
+    def _add_object(self, value: object, path: Path, is_root: bool = False) -> None:
+        if not is_root and is_constant(value):
             return
         self._objects[path] = value
         if self._paths.setdefault(id(value), path) is not path:

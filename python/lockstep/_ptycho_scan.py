@@ -157,13 +157,15 @@ class Scan:
         def list_arrays() -> list[Array]:
             return [(get_children(state) or {})[name] for name in region_names]
 
-        restored_round, snapshot = self._restore_state(None, list_arrays())
-        if restored_round:
-            loop_state.restore_snapshot(snapshot)
+        with self.gang._synchronize_node():
+            restored_round, snapshot = self._restore_state(None, list_arrays())
+            if restored_round:
+                loop_state.restore_snapshot(snapshot)
         for round_number in range(restored_round + 1, self.round_count + 1):
             yield round_number
             if self.is_checkpoint_due(round_number):
-                self._save_state(round_number, loop_state.take_snapshot(), list_arrays())
+                with self.gang._synchronize_node():
+                    self._save_state(round_number, loop_state.take_snapshot(), list_arrays())
 
     def is_checkpoint_due(self, round_number: int) -> bool:
         interval = self.checkpoint_interval

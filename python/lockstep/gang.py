@@ -54,6 +54,7 @@ class Gang(Group, InputBatches, RetainedArrays):
         self._shared_state_buffer = io.BytesIO()
         self._rank_state_buffer = io.BytesIO()
         self._output_batch: list[Any] = []
+        self._has_node_shared_array = False
         self._assigned_partitions: list[int] | None = None  # By map_gang's partitioner.
 
     def __enter__(self) -> "Gang":
@@ -83,6 +84,7 @@ class Gang(Group, InputBatches, RetainedArrays):
         """
         size_bytes = int(np.prod(shape)) * np.dtype(dtype).itemsize
         buffer = self._communicator.allocate_buffer(size_bytes, is_node_shared)
+        self._has_node_shared_array |= is_node_shared
         return buffer.view(dtype).reshape(shape)
 
     def node_barrier(self) -> None:
@@ -181,17 +183,20 @@ class Gang(Group, InputBatches, RetainedArrays):
         shared, own = LoopState("shared_state", shared_state), LoopState("rank_state", rank_state)
 
         def get_state() -> tuple[bytes, bytes, list[int]]:
-            snapshot = None if rank_state is None else own.take_snapshot()
-            contents = self._serialize_states(shared.take_snapshot() if self.rank == 0 else None, snapshot)
+            with self._synchronize_node():
+                shared_snapshot = shared.take_snapshot() if self.rank == 0 else None
+                own_snapshot = None if rank_state is None else own.take_snapshot()
+                contents = self._serialize_states(shared_snapshot, own_snapshot)
             return *contents, [get_consumed_batch_count()]
 
         def restore_state() -> None:
             shared_snapshot, own_snapshot = self._read_states()
-            shared.restore_snapshot(shared_snapshot)
             if (own_snapshot is None) != (rank_state is None):
                 raise InvalidArgumentError("only one of the checkpoint and this attempt has a rank_state")
-            if own_snapshot is not None:
-                own.restore_snapshot(own_snapshot)
+            with self._synchronize_node():
+                shared.restore_snapshot(shared_snapshot)
+                if own_snapshot is not None:
+                    own.restore_snapshot(own_snapshot)
 
         self._resumed_output.stop_checks()
         last_round = 2**64 - 1 if round_count is None else round_count
@@ -285,6 +290,15 @@ class Gang(Group, InputBatches, RetainedArrays):
 
     def report_progress(self, completed_count: int, total_count: int, **metrics: float) -> None:
         self._context.report_progress(completed_count, total_count, metrics)
+
+    @contextmanager
+    def _synchronize_node(self) -> Iterator[None]:
+        """Keep the node's other ranks out of their rounds while the block accesses node-shared arrays."""
+        if self._has_node_shared_array:
+            self.node_barrier()
+        yield
+        if self._has_node_shared_array:
+            self.node_barrier()
 
     def _serialize_states(self, shared_state: object, rank_state: object) -> tuple[bytes, bytes]:
         shared_content = rank_content = b""

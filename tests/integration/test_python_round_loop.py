@@ -5,6 +5,7 @@ import dataclasses
 import os
 import random
 import signal
+import time
 from types import SimpleNamespace
 
 import numpy as np
@@ -42,6 +43,37 @@ def test_output_equals_that_of_a_run_without_failures(shared_cluster):
         assert job.collect() == expected and len(expected) == 2 * 17
     attempts = get_gang_stage(shared_cluster.get_job(job.job_id))["attempts"]
     assert [attempt["restored_round"] for attempt in attempts] == [0, 2, 4]
+
+
+class SlowEntry:
+    """Delays the save in rank 0 and the restore in rank 1, so that the other rank could start its round."""
+
+    def __init__(self, rank):
+        self.rank = rank
+
+    def state_dict(self):
+        time.sleep(0.2)
+        return {}
+
+    def load_state_dict(self, _):
+        time.sleep(0.2 * self.rank)
+
+
+def add_to_node_array(gang, _):
+    totals = gang.allocate_array(2, np.int64, is_node_shared=True)
+    state = {"delay": SlowEntry(gang.rank), "totals": totals}
+    for round_number in gang.iterate_rounds(4, state, checkpoint_interval=2):
+        totals[gang.local_rank] += round_number
+        gang.node_barrier()
+        if (round_number, gang.attempt_number, gang.rank) == (4, 1, 0):
+            gang.wait_for_checkpoint()
+            os.kill(os.getpid(), signal.SIGKILL)
+    yield gang.node_count, totals.tolist()
+
+
+def test_node_shared_array_has_each_round_once(shared_cluster):
+    with connect_test_module(shared_cluster, __name__) as client:
+        assert client.parallelize([0]).map_gang(add_to_node_array, 2).collect() == [(1, [10, 10])] * 2
 
 
 def iterate_twice(gang, _):
@@ -92,6 +124,28 @@ def test_objects_that_the_rounds_change_are_restored_in_place():
     assert state.random.random() == [expected_random.random() for _ in range(2)][1]
 
 
+@dataclasses.dataclass(frozen=True)
+class FrozenState:
+    image: np.ndarray
+
+
+@pytest.mark.parametrize("wrap_state", [lambda state: state, lambda state: {"entry": state}])
+def test_hashable_object_is_restored_in_place(wrap_state):
+    saved, restored = FrozenState(np.zeros(2)), FrozenState(np.zeros(2))
+    saved_loop, restored_loop = (LoopState("state", wrap_state(state)) for state in (saved, restored))
+    saved.image[:] = 3
+    restored_loop.restore_snapshot(deserialize_value(serialize_value(saved_loop.take_snapshot())))
+    assert restored.image.tolist() == [3, 3]
+
+
+class SlotBase:
+    __slots__ = ("total",)
+
+
+class SlotState(SlotBase):
+    pass
+
+
 def test_replaced_entry_leaves_the_initial_object_unchanged():
     def create_state():
         zeros = np.zeros(2)
@@ -122,6 +176,8 @@ def test_swapped_buffers_keep_their_identity():
     [
         (np.zeros(2), "state is a ndarray, expected a dict"),
         (0, "state is a int, expected a dict"),
+        (SlotState(), "state is a SlotState, expected a dict"),
+        ({"entry": SlotState()}, "is a SlotState, which cannot be restored in place"),
         ({"lines": (line for line in "ab")}, r"state\['lines'\] is a generator, which cannot be"),
     ],
 )
