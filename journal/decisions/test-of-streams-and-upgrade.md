@@ -22,7 +22,7 @@ The faults were kills and 4 s pauses of ranks, workers and the leader, a worker 
 In 7 runs with 165 faults, 122 attempts and 361,458 records, each record and header appeared once, in its writer's order. States and output derived from one version of each batch,
 no attempt restored less than an acknowledged round, and no retained array differed from its batch.
 
-Thirteen further jobs were right. They covered an empty stream, ranks that return before the seal, 2,500 batches with a lagging rank or read backwards, a checkpoint every 1,200 batches, a kill after the last batch,
+Twelve further jobs were right. They covered an empty stream, ranks that return before the seal, 2,500 batches with a lagging rank or read backwards, a checkpoint every 1,200 batches, a kill after the last batch,
 a retained array of 160 MB in each rank, and three kills of all workers and the coordinator. No worker had a memory file left after its jobs.
 
 ## iterate_rounds
