@@ -19,4 +19,5 @@ and `pipeline start` finds the spooled frames.
 Only a Python job can still meet one, because it runs on the installed package. Restoring it can lose records silently, and ignoring it discards acknowledged state. The runtime keeps the earlier remedy,
 now independent of the language (`CheckpointReplay`): it repeats the rounds, and restores the checkpoint if they write nothing.
 
-**Lost.** 9bbc7da prefixed the shared state of such a job's later checkpoints. A job that 0.1.0 submitted, 9bbc7da continued and a later release resumes again fails when it unpickles that state.
+9bbc7da prefixed the shared state of such a job's later checkpoints. The first version dropped that prefix's code, so such a job could not resume. The Python binding now removes it.
+Its test writes the prefix itself; no job has been carried through all three releases.

@@ -79,6 +79,13 @@ auto wrap_bytes_method(Result<std::string> (Gang::*method)(Arguments...)) {
   };
 }
 
+py::bytes restore_shared_state(Gang& gang) {
+  // Release 9bbc7da put this before the state of a job that release 0.1.0 had submitted.
+  constexpr std::string_view kPrefix("no earlier records\0", 19);
+  const std::string state = wrap_method(&Gang::restore_shared_state)(gang);
+  return {std::string_view(state).substr(state.starts_with(kPrefix) ? kPrefix.size() : 0)};
+}
+
 void write_record(StageContext& context, std::string_view record, std::optional<uint32_t> partition_index) {
   call_without_gil([&] {
     return partition_index ? context.write_record(*partition_index, to_bytes(record))
@@ -155,7 +162,7 @@ void bind_gang(py::module_& module) {
                                    annotations.has_output_of_other_rank_count);
            })
       .def("wait_for_checkpoint", wrap_method(&Gang::wait_for_checkpoint))
-      .def("restore_shared_state", wrap_bytes_method(&Gang::restore_shared_state))
+      .def("restore_shared_state", &restore_shared_state)
       .def("restore_rank_state", wrap_bytes_method(&Gang::restore_rank_state));
 }
 
