@@ -140,6 +140,8 @@ A *superseded* decision describes a mechanism that the product no longer has.
 - [Beamline audit](decisions/beamline-audit.md): current
 - [Installing and operating Lockstep as a site would](decisions/deployment-trials.md): current
 - [Review of tests that were changed with a fix](decisions/review-of-changed-tests.md): current
+- [An independent test of shared frames](decisions/test-of-shared-frames.md): current
+- [Independent test of the upgrade, open streams, retained memory, the round loop and warm templates](decisions/test-of-streams-and-upgrade.md): current
 
 ## Bugs
 

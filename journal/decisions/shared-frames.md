@@ -126,3 +126,11 @@ The goal is 0.5 s. What remains is the five to seven rounds in which the others 
 
 For a retry that keeps the layout, `HolderPlan` depends only on the positions and the nodes' capacities, and a lost node is one that starts as detached. `WorkBalancer` cannot start so yet, and
 the input's exchange still needs all positions at once.
+
+## The comparison at 4f6ada8
+
+[The manual](../../docs/performance/scan.md#separate-machines-on-one-host) has three alternating runs of `pinned`, with and without traces, and of `host`.
+
+- Without a trace, `pinned` fell from 40.5 to 34.9 s in the median. The earlier version took 41.1 s on another host; I have not isolated which later change gained that.
+- The traces cost a factor of 1.06 to 1.49, where the single runs above had suggested 1.17. The runs with a trace take about as long as those on average, so it is the baseline that moved. They need no restart, where the old rules needed two in two of three runs.
+- `host` lost 0.3, 3.1 and 2.5 s. Rank 0's `compute` rose from 17.3 to 18.5 s to 19.8 to 21.9 s, and its `checkpoint` from 0.45 to 1.0 s to 1.1 s. One known part is the 3% that the kernel lost at a side of 128.
