@@ -29,6 +29,7 @@ def start_beamline(start_cluster, start_detector, small_scan, tmp_path):
         settings = small_scan.get_settings(detector=detector.address, **SHORT_HEARTBEAT)
         pipeline = Pipeline(cluster, tmp_path, settings)
         detector.wait_for_connections(1)
+        wait_until(lambda: len(pipeline.get_status()["gateways"]) == 2)
         return cluster, detector, pipeline
 
     return start_processes

@@ -98,6 +98,9 @@ def bind_socket(socket_type):
     return socket, socket.last_endpoint.decode()
 
 
+MONITORED_EVENTS = (zmq.EVENT_ACCEPTED, zmq.EVENT_HANDSHAKE_SUCCEEDED, zmq.EVENT_DISCONNECTED)
+
+
 class ScriptedDetector:
     """Sends single Stream V2 messages, encoded without any code of Lockstep."""
 
@@ -106,7 +109,7 @@ class ScriptedDetector:
         self.unique_id = "test"
         self.socket, self.address = bind_socket(socket_type)
         monitor_address = f"inproc://{self.address}"
-        self._event_counts = {zmq.EVENT_HANDSHAKE_SUCCEEDED: 0, zmq.EVENT_DISCONNECTED: 0}
+        self._event_counts = dict.fromkeys(MONITORED_EVENTS, 0)
         self._open_count = 0
         self._monitor = self.socket.get_monitor_socket(sum(self._event_counts), monitor_address)
         self._monitor.rcvtimeo = self.socket.rcvtimeo
@@ -153,7 +156,6 @@ class ScriptedDetector:
         host, port = self.address.removeprefix("tcp://").split(":")
         create_connection((host, int(port))).close()
         self.wait_for_disconnections(1)
-        self._open_count += 1  # That connection had no handshake.
         self.socket.getsockopt(zmq.EVENTS)  # Makes the socket process that thread's commands.
 
     def send_start(self, series_number, **fields):
@@ -184,7 +186,8 @@ class ScriptedDetector:
     def _receive_event(self):
         message = recv_monitor_message(self._monitor)
         self._event_counts[message["event"]] += 1
-        self._open_count += 1 if message["event"] == zmq.EVENT_HANDSHAKE_SUCCEEDED else -1
+        # A connection can close before its handshake.
+        self._open_count += {zmq.EVENT_ACCEPTED: 1, zmq.EVENT_DISCONNECTED: -1}.get(message["event"], 0)
 
     def _send_message(self, message_type, series_number, **fields):
         header = {"type": message_type, "series_id": series_number, "series_unique_id": self.unique_id}
