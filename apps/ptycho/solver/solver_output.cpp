@@ -1,7 +1,5 @@
 #include "ptycho/solver/solver_output.h"
 
-#include "ptycho/solver/node_memory.h"
-
 namespace lockstep::ptycho {
 namespace {
 
@@ -22,28 +20,11 @@ Status write_patches(Gang& gang, const NodeState& state, std::span<const Rectang
 }
 
 /// Lists the frames of the last pass, so that the reader would notice one that two nodes processed, or none.
-std::string encode_rank_frames(const NodeState& state, std::span<const uint32_t> frame_indices) {
-  FrameList frames = state.frames.unused_frames;
+std::string encode_node_frames(const NodeState& state, std::span<const uint32_t> frame_indices) {
+  FrameList frames;
   for (const uint32_t index : frame_indices)
     frames.used_frames.push_back({state.frames.frame_indices[index], state.get_position(index)});
   return encode_frame_list_record(frames);
-}
-
-/// Collective over the node. Its first rank writes the `record` of every rank, so that the output has one
-/// nonempty partition, and one replicated block, per node.
-Status write_through_first_rank(Gang& gang, std::string_view record) {
-  Communicator& communicator = gang.communicator();
-  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<size_t> offsets,
-                            compute_node_offsets(communicator, record.size()));
-  LOCKSTEP_ASSIGN_OR_RETURN(const SharedBuffer buffer, communicator.allocate_node_buffer(offsets.back()));
-  std::ranges::copy(to_bytes(record), &buffer.bytes()[offsets[communicator.local_rank()]]);
-  LOCKSTEP_RETURN_IF_ERROR(communicator.node_barrier());
-  if (communicator.local_rank() != 0) return {};
-  for (size_t rank = 0; rank < communicator.local_rank_count(); ++rank) {
-    LOCKSTEP_RETURN_IF_ERROR(
-        gang.write_record(buffer.bytes().subspan(offsets[rank], offsets[rank + 1] - offsets[rank])));
-  }
-  return {};
 }
 
 ModelSummary summarize_model(const ScanModel& model, const AxisConvention& convention,
@@ -64,8 +45,9 @@ ModelSummary summarize_model(const ScanModel& model, const AxisConvention& conve
 Status write_solver_output(Gang& gang, const NodeState& state, const Reconstruction& reconstruction,
                            const ScanModel& model, const FitQuality& fit,
                            std::map<std::string, double> phase_seconds) {
+  if (gang.communicator().local_rank() != 0) return {};
   LOCKSTEP_RETURN_IF_ERROR(
-      write_through_first_rank(gang, encode_rank_frames(state, reconstruction.get_result_frames())));
+      gang.write_record(to_bytes(encode_node_frames(state, reconstruction.get_result_frames()))));
   LOCKSTEP_RETURN_IF_ERROR(write_patches(gang, state, reconstruction.get_result_patches()));
   if (gang.rank() != 0) return {};
   const UpdateRule& rule = state.rule;

@@ -6,7 +6,7 @@
 
 namespace lockstep::ptycho {
 
-/// Collective. `model` is that of `state`, with any later validation. Only rank 0's `phase_seconds` are
+/// `model` is that of `state`, with any later validation. Only rank 0's `phase_seconds` are
 /// written.
 Status write_solver_output(Gang& gang, const NodeState& state, const Reconstruction& reconstruction,
                            const ScanModel& model, const FitQuality& fit,

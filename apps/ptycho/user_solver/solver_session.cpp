@@ -68,7 +68,6 @@ struct SolverSession::State {
   FitQuality fit;  ///< Without the error and the coverage, which depend on the result.
   GivenProbe given;
   TrialSample sample;  ///< Only with a given probe. The other frames are released before the solver runs.
-  FrameList unused_frames;
   TimePoint start_time = Clock::now();
   TimePoint input_end_time;
   TimePoint setup_end_time;
@@ -87,6 +86,8 @@ Result<SolverSession> SolverSession::create(Gang& gang) {
     share.parameters.position_mode = PositionMode::kWhole;
   LOCKSTEP_ASSIGN_OR_RETURN(const LoadedScan loaded, load_scan(gang, /*shares_frames=*/false));
   const auto& [input, given] = loaded;
+  // A checkpoint has the records of load_scan. This drops their repetition, whichever ranks restore.
+  static_cast<void>(gang.restored_round());
   state.input_end_time = Clock::now();
 
   LOCKSTEP_ASSIGN_OR_RETURN(const FrameStatistics statistics, compute_frame_statistics(communicator, input));
@@ -107,7 +108,6 @@ Result<SolverSession> SolverSession::create(Gang& gang) {
   state.scan = frames.scan;
   state.model = start.model;
   state.fit = {.error_scale = statistics.error_scale, .given_coverage = given.coverage};
-  state.unused_frames = frames.unused_frames;
   state.setup_end_time = Clock::now();
   return session;
 }
@@ -121,7 +121,7 @@ Status SolverSession::publish_previews(const ComplexImage& sampled_object, const
 Status SolverSession::write_output(std::span<const Position> positions, SolverResult summary) const {
   LOCKSTEP_CHECK(positions.size() == share_.frame_indices.size());
   const State& state = *state_;
-  FrameList frames = state.unused_frames;
+  FrameList frames;
   for (size_t index = 0; index < positions.size(); ++index)
     frames.used_frames.push_back({share_.frame_indices[index], positions[index]});
   LOCKSTEP_RETURN_IF_ERROR(state.gang->write_record(to_bytes(encode_frame_list_record(frames))));

@@ -20,6 +20,7 @@ struct NodeShare {
   SharedBuffer group_buffer;
   /// The own and then the borrowed frames, each along a Hilbert curve, so that consecutive frames overlap.
   std::vector<ReceivedFrame> frames;
+  ExcludedPixels excluded_pixels;  ///< Equal on all nodes. Those that the records do not mark as invalid.
   SharedBuffer buffer;
 };
 

@@ -5,6 +5,7 @@
 
 #include "ptycho/solver/node_cores.h"
 #include "ptycho/solver/node_memory.h"
+#include "ptycho/solver/node_output.h"
 #include "ptycho/solver/reduce_fields.h"
 #include "ptycho/solver/screening/input_screening.h"
 
@@ -128,6 +129,14 @@ Status screen_frames(Gang& gang, FrameShape shape, RankInput& input) {
   return {};
 }
 
+/// Collective over the node.
+Status write_unused_frames(Gang& gang, RankInput input) {
+  const bool has_unused_frames = !input.rejected_frames.empty() || input.duplicate_count > 0;
+  const FrameList frames{.rejected_frames = std::move(input.rejected_frames),
+                         .duplicate_count = input.duplicate_count};
+  return write_through_first_rank(gang, has_unused_frames ? encode_frame_list_record(frames) : "");
+}
+
 /// Returns everything but the frame count and the intensity.
 Result<ScanSummary> summarize_extents(const FrameExtents& extents) {
   const Position origin = extents.get_origin();
@@ -153,46 +162,6 @@ Result<double> decode_frame(const InputRecord& frame, std::span<const uint32_t> 
   return type == PixelType::kUint16
              ? decode_frame_pixels(frame, order, {reinterpret_cast<uint16_t*>(pixels), order.size()})
              : decode_frame_pixels(frame, order, {reinterpret_cast<float*>(pixels), order.size()});
-}
-
-/// Collective over the node. Fills the arrays of `frames` from `share`.
-Status decode_frames(Communicator& communicator, const NodeShare& share, NodeFrames& frames) {
-  const TimelineSpan span(communicator, "decode_frames");
-  frames.borrowed_count = std::ranges::count(share.frames, false, &ReceivedFrame::is_own);
-  frames.groups = share.groups;
-  frames.group_buffer = share.group_buffer;
-  const size_t held_count = share.frames.size();
-  BorrowedFrames borrowed{.buffer = share.buffer};
-  NodeArrayAllocator allocator;
-  allocator.add_array(frames.positions, held_count);
-  allocator.add_array(frames.frame_indices, held_count);
-  allocator.add_array(frames.record_indices, held_count);
-  allocator.add_array(frames.item_ids, held_count);
-  allocator.add_array(borrowed.is_decoded, frames.borrowed_count);
-  allocator.add_array(frames.pixels, held_count * frames.get_frame_size_bytes());
-  LOCKSTEP_ASSIGN_OR_RETURN(frames.buffer, allocator.allocate_arrays(communicator));
-  frames.positions = frames.positions.first(held_count - frames.borrowed_count);
-
-  const ScanSummary& scan = frames.scan;
-  borrowed.pixel_order = make_frame_kernel(frames.kernel_kind, scan.frame_shape, 1)->make_pixel_order();
-  for (size_t index = communicator.local_rank(); index < held_count;
-       index += communicator.local_rank_count()) {
-    const auto& [record_index, item_id, is_own, frame] = share.frames[index];
-    if (is_own) {
-      LOCKSTEP_RETURN_IF_ERROR(
-          decode_frame(frame, borrowed.pixel_order, scan.pixel_type, frames.get_pixels(index)).status());
-    }
-    frames.get_held_positions()[index] = {frame.position.row - scan.origin.row,
-                                          frame.position.column - scan.origin.column};
-    frames.frame_indices[index] = frame.frame_index;
-    frames.record_indices[index] = record_index;
-    frames.item_ids[index] = item_id;
-  }
-  for (const ReceivedFrame& frame : std::span(share.frames).last(frames.borrowed_count))
-    borrowed.records.push_back(frame.view);
-  if (frames.borrowed_count > 0)
-    frames.borrowed_frames = std::make_shared<BorrowedFrames>(std::move(borrowed));
-  return communicator.node_barrier();
 }
 
 /// Collective over the node.
@@ -238,11 +207,49 @@ Status validate_totals(const ScanSummary& scan) {
 }  // namespace
 
 void NodeFrames::decode_borrowed_frame(size_t index) const {
-  borrowed_frames->is_decoded[index - positions.size()] = true;
+  held_records->is_decoded[index - positions.size()] = true;
   // The frame's owner has decoded the same record.
-  LOCKSTEP_CHECK(decode_frame(borrowed_frames->records[index - positions.size()],
-                              borrowed_frames->pixel_order, scan.pixel_type, get_pixels(index))
-                     .ok());
+  LOCKSTEP_CHECK(
+      decode_frame(get_record(index), held_records->pixel_order, scan.pixel_type, get_pixels(index)).ok());
+}
+
+Result<NodeFrames> make_node_frames(Communicator& communicator, const ScanSummary& scan,
+                                    const NodeShare& share) {
+  const TimelineSpan span(communicator, "decode_frames");
+  NodeFrames frames{.scan = scan,
+                    .kernel_kind = select_fastest_kernel(scan.frame_shape),
+                    .excluded_pixels = share.excluded_pixels};
+  frames.borrowed_count = std::ranges::count(share.frames, false, &ReceivedFrame::is_own);
+  frames.groups = share.groups;
+  frames.group_buffer = share.group_buffer;
+  const size_t held_count = share.frames.size();
+  HeldRecords held{.buffer = share.buffer};
+  NodeArrayAllocator allocator;
+  allocator.add_array(frames.positions, held_count);
+  allocator.add_array(frames.frame_indices, held_count);
+  allocator.add_array(frames.item_ids, held_count);
+  allocator.add_array(held.is_decoded, frames.borrowed_count);
+  allocator.add_array(frames.pixels, held_count * frames.get_frame_size_bytes());
+  LOCKSTEP_ASSIGN_OR_RETURN(frames.buffer, allocator.allocate_arrays(communicator));
+  frames.positions = frames.positions.first(held_count - frames.borrowed_count);
+
+  held.pixel_order = make_frame_kernel(frames.kernel_kind, scan.frame_shape, 1)->make_pixel_order();
+  for (size_t index = communicator.local_rank(); index < held_count;
+       index += communicator.local_rank_count()) {
+    const InputRecord& frame = share.frames[index].view;
+    if (share.frames[index].is_own) {
+      LOCKSTEP_RETURN_IF_ERROR(
+          decode_frame(frame, held.pixel_order, scan.pixel_type, frames.get_pixels(index)).status());
+    }
+    frames.get_held_positions()[index] = {frame.position.row - scan.origin.row,
+                                          frame.position.column - scan.origin.column};
+    frames.frame_indices[index] = frame.frame_index;
+    frames.item_ids[index] = share.frames[index].item_id;
+  }
+  for (const ReceivedFrame& frame : share.frames) held.records.push_back(frame.view);
+  frames.held_records = std::make_shared<HeldRecords>(std::move(held));
+  LOCKSTEP_RETURN_IF_ERROR(communicator.node_barrier());
+  return frames;
 }
 
 Result<NodeFrames> load_node_frames(Gang& gang, RankInput input, bool shares_frames) {
@@ -266,11 +273,8 @@ Result<NodeFrames> load_node_frames(Gang& gang, RankInput input, bool shares_fra
       FrameExchange::start(communicator, std::exchange(input.frames, {}), input.total_record_count, options));
   LOCKSTEP_ASSIGN_OR_RETURN(extents, reduce_extents(communicator, used_extents, input));
 
-  NodeFrames frames{.unused_frames = {.rejected_frames = std::move(input.rejected_frames),
-                                      .duplicate_count = input.duplicate_count}};
-  ScanSummary& scan = frames.scan;
-  LOCKSTEP_ASSIGN_OR_RETURN(scan, summarize_extents(extents));
-  frames.kernel_kind = select_fastest_kernel(scan.frame_shape);
+  LOCKSTEP_RETURN_IF_ERROR(write_unused_frames(gang, std::move(input)));
+  LOCKSTEP_ASSIGN_OR_RETURN(ScanSummary scan, summarize_extents(extents));
   LOCKSTEP_ASSIGN_OR_RETURN(totals, total_sum.wait());
   scan.frame_count = totals.frame_count;
   scan.rejection_count = totals.rejection_count;
@@ -286,8 +290,7 @@ Result<NodeFrames> load_node_frames(Gang& gang, RankInput input, bool shares_fra
                                                    totals.outlier_count)))));
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const NodeShare share, exchange.receive_share());
-  LOCKSTEP_RETURN_IF_ERROR(decode_frames(communicator, share, frames));
-  return frames;
+  return make_node_frames(communicator, scan, share);
 }
 
 }  // namespace lockstep::ptycho

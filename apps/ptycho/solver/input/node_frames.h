@@ -30,13 +30,13 @@ struct ScanSummary {
   PixelType pixel_type = PixelType::kUint16;
 };
 
-/// The records of a node's borrowed frames. Most are never computed there, so each is decoded at its first
-/// use.
-struct BorrowedFrames {
+/// The compressed form of a node's held frames. Most borrowed frames are never computed there, so each is
+/// decoded at its first use.
+struct HeldRecords {
   std::vector<InputRecord> records;  ///< Into `buffer`.
   SharedBuffer buffer;
   std::vector<uint32_t> pixel_order;
-  std::span<bool> is_decoded;  ///< In NodeFrames::buffer.
+  std::span<bool> is_decoded;  ///< For each borrowed frame. In NodeFrames::buffer.
 };
 
 /// Each frame has one owner. In a node's arrays, the frames that it borrows from others follow its own.
@@ -45,17 +45,16 @@ struct NodeFrames {
   KernelKind kernel_kind = KernelKind::kGeneral;  ///< Determines the pixel order.
   std::span<Position> positions;                  ///< In the object, of only the own frames.
   size_t borrowed_count = 0;
-  std::shared_ptr<const BorrowedFrames> borrowed_frames;  ///< Null without any.
-  std::span<uint64_t> frame_indices;                      ///< In the scan.
-  std::span<uint64_t> record_indices;                     ///< OwnedInputRecord::record_index of each frame.
-  std::span<uint32_t> item_ids;                           ///< In `groups`.
+  std::shared_ptr<const HeldRecords> held_records;  ///< Null in a trial.
+  std::span<uint64_t> frame_indices;                ///< In the scan.
+  std::span<uint32_t> item_ids;                     ///< In `groups`.
   std::span<std::byte> pixels;
   SharedBuffer buffer;
   SharedBuffer position_buffer;  ///< Holds the positions after place_frames.
   /// The holders of all frames of the scan. Empty if each node has only its own, without `item_ids`.
   std::span<WorkGroup> groups;
   SharedBuffer group_buffer;
-  FrameList unused_frames;  ///< The rejections and duplicates that this rank read.
+  ExcludedPixels excluded_pixels;  ///< As in NodeShare.
 
   std::span<Position> get_held_positions() const {
     return {positions.data(), positions.size() + borrowed_count};
@@ -64,16 +63,22 @@ struct NodeFrames {
     return scan.frame_shape.pixel_count() * get_pixel_size_bytes(scan.pixel_type);
   }
   std::byte* get_pixels(size_t index) const { return &pixels[index * get_frame_size_bytes()]; }
+  const InputRecord& get_record(size_t index) const { return held_records->records[index]; }
   /// Whether get_pixels is valid.
   bool is_decoded(size_t index) const {
-    return index < positions.size() || borrowed_frames->is_decoded[index - positions.size()];
+    return index < positions.size() || held_records->is_decoded[index - positions.size()];
   }
   /// Requires that the frame is not decoded, and that no other rank uses it.
   void decode_borrowed_frame(size_t index) const;
 };
 
+/// Collective over the node, and involves no other node. Decodes the own frames of `share`.
+Result<NodeFrames> make_node_frames(Communicator& communicator, const ScanSummary& scan,
+                                    const NodeShare& share);
+
 /// Collective. Gives each node a compact share of the frames of `input`, in proportion to its cores. With
-/// `shares_frames`, nodes on separate machines also borrow their neighbours' frames.
+/// `shares_frames`, nodes on separate machines also borrow their neighbours' frames. Writes the rejections,
+/// duplicates, excluded pixels and the beam centre to the output, so that every checkpoint has them.
 /// Returns kInvalidArgument if there is no frame, if frames differ in shape, or if the scan exceeds a limit.
 Result<NodeFrames> load_node_frames(Gang& gang, RankInput input, bool shares_frames);
 

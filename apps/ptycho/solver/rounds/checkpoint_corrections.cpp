@@ -81,7 +81,7 @@ void CheckpointCorrections::copy_corrections(std::span<const NodeRole> roles) {
     held.entries.clear();
     for (const uint32_t index : held.frame_indices) {
       const std::array<float, 2> correction = encode_correction(state_->corrections[index]);
-      held.entries.push_back({state_->frames.record_indices[index] + 1, correction, correction});
+      held.entries.push_back({state_->frames.frame_indices[index] + 1, correction, correction});
     }
   }
 }
@@ -110,10 +110,10 @@ Status CheckpointCorrections::restore_corrections(Gang& gang, size_t array_index
 
   std::unordered_map<uint64_t, size_t> missing_frames;
   for (size_t index = 0; index < state.corrections.size(); ++index)
-    missing_frames.emplace(state.frames.record_indices[index] + 1, index);
+    missing_frames.emplace(state.frames.frame_indices[index] + 1, index);
   for (const std::vector<Entry>& writer_entries : entries) {
     for (const Entry& entry : writer_entries) {
-      const auto found = missing_frames.extract(entry.record_number);
+      const auto found = missing_frames.extract(entry.frame_number);
       if (!found) continue;
       state.corrections[found.mapped()] = {entry.correction[0], entry.correction[1]};
       state.next_corrections[found.mapped()] = {entry.next_correction[0], entry.next_correction[1]};

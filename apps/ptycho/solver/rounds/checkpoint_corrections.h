@@ -33,7 +33,7 @@ class CheckpointCorrections {
  private:
   /// Corrections are short multiples of a power of two, so floats are exact.
   struct Entry {
-    uint64_t record_number = 0;  ///< NodeFrames::record_indices plus 1, or 0 for padding.
+    uint64_t frame_number = 0;  ///< NodeFrames::frame_indices plus 1, or 0 for padding.
     std::array<float, 2> correction{};
     std::array<float, 2> next_correction{};
   };
