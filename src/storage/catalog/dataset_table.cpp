@@ -124,6 +124,7 @@ void DatasetTable::delete_datasets(const std::vector<DatasetEntry*>& datasets) {
   for (const DatasetEntry* dataset : datasets) {
     mutation.deletes.push_back({.key = get_dataset_key_prefix(dataset->id), .is_prefix = true});
     std::ranges::copy(dataset->retention_ids, std::back_inserter(retention_ids));
+    stored_bytes_[dataset->record.user()] -= dataset->size_bytes;
     entries_.erase(names.emplace_back(dataset->record.name()));
   }
   context_.log.submit_mutation(std::move(mutation),
@@ -193,6 +194,7 @@ void DatasetTable::append_parts(DatasetEntry& dataset, wire::PartsRecord parts, 
 void DatasetTable::replace_parts(DatasetEntry& dataset, const wire::PartsRecord& parts) {
   const std::vector<RetentionId> old_retention_ids = std::exchange(dataset.retention_ids, {});
   const uint64_t old_record_count = std::exchange(dataset.record_count, 0);
+  stored_bytes_[dataset.record.user()] -= dataset.size_bytes;
   dataset.part_count = dataset.size_bytes = 0;
   retain_parts(dataset, parts);
   LOCKSTEP_CHECK(dataset.record_count == old_record_count);
@@ -226,7 +228,9 @@ std::optional<JobId> DatasetTable::find_pinning_job(const std::string& name) con
 
 void DatasetTable::retain_parts(DatasetEntry& dataset, const wire::PartsRecord& parts) {
   proto::Manifest manifest;
+  uint64_t& stored_bytes = stored_bytes_[dataset.record.user()];
   for (const proto::Part& part : parts.parts()) {
+    stored_bytes += part.block().size_bytes();
     *manifest.add_parts()->mutable_block() = part.block();
     ++dataset.part_count;
     dataset.size_bytes += part.block().size_bytes();

@@ -43,6 +43,7 @@ class DatasetTable {
   wire::CatalogResponse list_datasets(const Principal& principal, const wire::CatalogRequest& request) const;
   std::vector<DatasetChange> take_changes() { return std::exchange(changes_, {}); }
   wire::DatasetSummary summarize_dataset(const DatasetEntry& dataset) const;
+  const std::map<std::string, uint64_t>& get_stored_bytes() const { return stored_bytes_; }
   Status check_new_name(std::string_view name) const;
   ReplicationPolicy get_policy(const DatasetEntry& dataset) const;
 
@@ -85,6 +86,7 @@ class DatasetTable {
   mutable std::map<std::string, LazyView, std::less<>> views_;
   std::vector<DatasetChange> changes_;
   std::set<std::pair<std::string, JobId>> pins_;
+  std::map<std::string, uint64_t> stored_bytes_;  ///< By owner.
   bool is_restoring_ = true;
 };
 

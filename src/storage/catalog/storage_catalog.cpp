@@ -266,6 +266,10 @@ class Catalog final : public StorageCatalog {
     return context_.clock.compute_age_seconds(unix_time, running_seconds);
   }
 
+  const std::map<std::string, uint64_t>& get_stored_bytes() const override {
+    return datasets_.get_table().get_stored_bytes();
+  }
+
   StorageSpace get_worker_space(WorkerId worker_id) const override { return space_.get_space(worker_id); }
   std::vector<std::string> list_warnings() const override {
     std::vector<std::string> warnings = space_.list_warnings(context_.uptime);

@@ -216,6 +216,8 @@ class StorageCatalog {
   virtual double get_running_seconds() const = 0;
   virtual double compute_age_seconds(double unix_time, std::optional<double> running_seconds) const = 0;
 
+  /// The size of each owner's datasets and sealed stream segments, before replication. Constant time.
+  virtual const std::map<std::string, uint64_t>& get_stored_bytes() const = 0;
   /// Zero for a worker that is not connected.
   virtual StorageSpace get_worker_space(WorkerId worker_id) const = 0;
   /// Describes the shortages of space that an operator should resolve.
