@@ -34,8 +34,12 @@ class WorkBalancer {
  public:
   /// Every node starts as a relay with its home groups. A follower other than node 0 is detached once more
   /// than `maximum_missed_report_count` of its reports in a row are missing, unless its items need it.
+  ///
+  /// The `joining_nodes` cannot compute yet. They are followers until their first report, and each of their
+  /// groups needs another holder.
   WorkBalancer(std::span<const WorkGroup> groups, uint32_t node_count,
-               uint32_t maximum_missed_report_count = UINT32_MAX);
+               uint32_t maximum_missed_report_count = UINT32_MAX,
+               std::span<const uint32_t> joining_nodes = {});
 
   /// Updates the roles and the assignment. `reports` has an element for each node.
   void apply_reports(std::span<const SpeedReport> reports);
@@ -61,6 +65,7 @@ class WorkBalancer {
     double latest_item_seconds = 0;
     double minimum_item_seconds = 0;   ///< Limits how fast a slow node's estimate recovers.
     uint32_t missed_report_count = 0;  ///< In a row, as a follower.
+    bool is_joining = false;
 
     double get_expected_item_seconds() const;
     double get_home_seconds() const {
@@ -75,6 +80,7 @@ class WorkBalancer {
   /// Returns each node's time for its home groups, relative to `typical_seconds`. A slow link adds to it.
   std::vector<double> compute_slowness(double typical_seconds) const;
   bool is_dispensable(uint32_t node_index, std::span<const double> slowness) const;
+  void balance_groups(double typical_seconds);
   /// Gives the group's items to the holders that would otherwise finish first.
   void balance_group(size_t group_index, double foreign_penalty_seconds);
 

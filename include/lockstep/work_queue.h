@@ -34,6 +34,7 @@ struct WorkOptions {
   bool has_delayed_sums = true;
   /// See WorkBalancer. A follower's report is missing while it lags by two reports or more.
   uint32_t maximum_missed_report_count = UINT32_MAX;
+  std::vector<uint32_t> joining_nodes;  ///< See WorkBalancer.
 };
 
 /// Gives each item of a round to exactly one node. The nodes start with the assignment of a WorkBalancer. A

@@ -176,6 +176,26 @@ TEST(WorkBalancerTest, DetachesOnlyAFollowerThatLagsAndIsNotNodeZero) {
   EXPECT_EQ(balancer.get_roles()[15], NodeRole::kLeaf);
 }
 
+TEST(WorkBalancerTest, GivesAJoiningNodeWorkOnlyAfterItsFirstReport) {
+  const std::array<uint32_t, 3> joining_nodes{14, 15, 33};
+  WorkBalancer balancer(make_torus_groups(), kNodeCount, /*maximum_missed_report_count=*/3, joining_nodes);
+  std::vector<double> costs(kNodeCount, 1);
+  const std::vector<double> initial_times = balance_nodes(balancer, costs, 0);
+  EXPECT_LT(std::ranges::max(initial_times), 1.2 * 4 * kGroupSize);
+  for (const uint32_t node : joining_nodes) {
+    EXPECT_EQ(initial_times[node], 0);
+    costs[node] = 0;
+  }
+  balance_nodes(balancer, costs, 3);
+  for (const uint32_t node : joining_nodes) EXPECT_EQ(balancer.get_roles()[node], NodeRole::kFollower);
+  costs[14] = 1;
+  costs[15] = 10;
+  EXPECT_GT(balance_nodes(balancer, costs, 1)[14], 2 * kGroupSize);
+  EXPECT_EQ(balancer.get_roles()[14], NodeRole::kRelay);
+  EXPECT_EQ(balancer.get_roles()[15], NodeRole::kFollower);
+  EXPECT_EQ(balancer.get_roles()[33], NodeRole::kDetached);
+}
+
 TEST(WorkBalancerTest, IgnoresReportsThatAreNotTimes) {
   WorkBalancer balancer(make_torus_groups(), kNodeCount);
   std::vector<SpeedReport> reports(kNodeCount, {1, 0});

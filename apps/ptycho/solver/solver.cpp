@@ -5,6 +5,7 @@
 #include "ptycho/solver/model/propagation.h"
 #include "ptycho/solver/model/starting_point.h"
 #include "ptycho/solver/node_cores.h"
+#include "ptycho/solver/recovery/scan_recovery.h"
 #include "ptycho/solver/rounds/checkpoints.h"
 #include "ptycho/solver/rounds/round_driver.h"
 #include "ptycho/solver/solver_output.h"
@@ -14,9 +15,38 @@ namespace {
 
 struct SolverInput : LoadedScan {
   SolverParameters parameters;
-  PendingFrameStatistics pending_statistics;
+  std::optional<PendingFrameStatistics> pending_statistics;
   FrameStatistics statistics;  ///< Set before a trial or the first round.
+  bool is_retained = false;
+  KnownLayout layout;                        ///< Only until the first reconstruction starts.
+  std::unique_ptr<NodeTransport> transport;  ///< As in ResumedScan.
+
+  Status wait_for_statistics() {
+    if (!pending_statistics) return {};
+    LOCKSTEP_ASSIGN_OR_RETURN(statistics, std::exchange(pending_statistics, std::nullopt)->wait());
+    return {};
+  }
 };
+
+Result<SolverInput> load_input(Gang& gang, const SolverParameters& parameters) {
+  LOCKSTEP_ASSIGN_OR_RETURN(std::optional<ResumedScan> resumed, resume_scan(gang));
+  if (resumed) {
+    gang.end_phase("retained input");
+    return SolverInput{std::move(resumed->loaded),
+                       parameters,
+                       std::nullopt,
+                       std::move(resumed->statistics),
+                       /*is_retained=*/true,
+                       std::move(resumed->layout),
+                       std::move(resumed->transport)};
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(LoadedScan scan, load_scan(gang, /*shares_frames=*/true));
+  gang.end_phase("input");
+  SolverInput input{std::move(scan), parameters};
+  LOCKSTEP_ASSIGN_OR_RETURN(input.pending_statistics,
+                            PendingFrameStatistics::start(gang.communicator(), input.frames));
+  return input;
+}
 
 /// Adds the results of the trials that `fit` and the given probe call for to `model`.
 Result<ProbeChoice> review_model(Gang& gang, const SolverInput& input, const Probe& final_probe,
@@ -42,8 +72,9 @@ Result<ProbeChoice> review_model(Gang& gang, const SolverInput& input, const Pro
 /// start instead.
 Result<std::optional<StartingPoint>> reconstruct_scan(Gang& gang, SolverInput& input, StartingPoint start,
                                                       PhaseTimer& timer) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const NodeState state, allocate_node_state(gang.communicator(), input.parameters,
-                                                                       input.frames, start.model));
+  LOCKSTEP_ASSIGN_OR_RETURN(const NodeState state,
+                            allocate_node_state(gang.communicator(), input.parameters, input.frames,
+                                                start.model, std::exchange(input.layout, {})));
   LOCKSTEP_ASSIGN_OR_RETURN(Reconstruction reconstruction,
                             Reconstruction::create(gang.communicator(), state));
   // Only rank 0 adds modes, because the math library may round differently on another CPU.
@@ -53,7 +84,9 @@ Result<std::optional<StartingPoint>> reconstruct_scan(Gang& gang, SolverInput& i
           ? restore_checkpoint(gang, state, *std::exchange(start.shared_state, {}), reconstruction)
           : reconstruction.start_from_probe(std::move(start.probe), has_all_modes));
   bind_to_node_core(gang.communicator());
-  LOCKSTEP_ASSIGN_OR_RETURN(input.statistics, input.pending_statistics.wait());
+  LOCKSTEP_RETURN_IF_ERROR(input.wait_for_statistics());
+  if (!std::exchange(input.is_retained, true) && input.parameters.checkpoint_interval > 0)
+    LOCKSTEP_RETURN_IF_ERROR(retain_scan(gang, input, input.statistics, state));
 
   LOCKSTEP_RETURN_IF_ERROR(run_rounds(gang, state, reconstruction, timer));
   const Probe final_probe =
@@ -90,16 +123,9 @@ Result<std::optional<StartingPoint>> reconstruct_scan(Gang& gang, SolverInput& i
 Status run_solver(Gang& gang) {
   PhaseTimer timer;
   LOCKSTEP_ASSIGN_OR_RETURN(const SolverParameters parameters, decode_solver_parameters(gang.parameters()));
-  LOCKSTEP_ASSIGN_OR_RETURN(LoadedScan scan, load_scan(gang, /*shares_frames=*/true));
-  SolverInput input{std::move(scan), parameters};
+  LOCKSTEP_ASSIGN_OR_RETURN(SolverInput input, load_input(gang, parameters));
   timer.end_phase("input");
-  gang.end_phase("input");
-
-  LOCKSTEP_ASSIGN_OR_RETURN(input.pending_statistics,
-                            PendingFrameStatistics::start(gang.communicator(), input.frames));
-  if (input.given.mode_count == 0) {
-    LOCKSTEP_ASSIGN_OR_RETURN(input.statistics, input.pending_statistics.wait());
-  }
+  if (input.given.mode_count == 0) LOCKSTEP_RETURN_IF_ERROR(input.wait_for_statistics());
   LOCKSTEP_ASSIGN_OR_RETURN(
       std::optional<StartingPoint> start,
       select_starting_point(gang, input.parameters, input.frames, input.statistics, input.given));
@@ -107,7 +133,7 @@ Status run_solver(Gang& gang) {
   while (start) {
     LOCKSTEP_ASSIGN_OR_RETURN(start, reconstruct_scan(gang, input, std::move(*start), timer));
   }
-  return {};
+  return input.transport ? input.transport->flush_messages() : Status();
 }
 
 }  // namespace lockstep::ptycho

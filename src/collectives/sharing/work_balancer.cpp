@@ -62,7 +62,7 @@ double WorkBalancer::Node::get_expected_item_seconds() const {
 }
 
 WorkBalancer::WorkBalancer(std::span<const WorkGroup> groups, uint32_t node_count,
-                           uint32_t maximum_missed_report_count)
+                           uint32_t maximum_missed_report_count, std::span<const uint32_t> joining_nodes)
     : groups_(groups.begin(), groups.end()),
       nodes_(node_count),
       roles_(node_count, NodeRole::kRelay),
@@ -75,6 +75,19 @@ WorkBalancer::WorkBalancer(std::span<const WorkGroup> groups, uint32_t node_coun
     nodes_[group.holders[0]].home_item_count += group.item_count;
   }
   for (Node& node : nodes_) node.item_count = node.home_item_count;
+  if (joining_nodes.empty()) return;
+  for (const uint32_t index : joining_nodes) {
+    nodes_.at(index).is_joining = true;
+    roles_[index] = NodeRole::kFollower;
+  }
+  for (const WorkGroup& group : groups) {
+    LOCKSTEP_CHECK(std::ranges::any_of(group.get_holders(),
+                                       [&](uint32_t holder) { return adds_terms(roles_[holder]); }));
+  }
+  // Without any report, all nodes are expected to need the same time for their home groups.
+  for (Node& node : nodes_) node.item_seconds = 1 / std::max(node.home_item_count, 1.0);
+  balance_groups(1);
+  for (Node& node : nodes_) node.item_seconds = 0;
 }
 
 void WorkBalancer::apply_reports(std::span<const SpeedReport> reports) {
@@ -83,6 +96,10 @@ void WorkBalancer::apply_reports(std::span<const SpeedReport> reports) {
   const double typical_seconds = compute_typical_seconds();
   if (typical_seconds == 0) return;
   select_roles(typical_seconds);
+  balance_groups(typical_seconds);
+}
+
+void WorkBalancer::balance_groups(double typical_seconds) {
   for (int sweep = 0; sweep < kSweepCount; ++sweep) {
     for (size_t index = 0; index < groups_.size(); ++index)
       balance_group(sweep % 2 == 0 ? index : groups_.size() - 1 - index, kForeignPenalty * typical_seconds);
@@ -99,6 +116,7 @@ void WorkBalancer::update_estimates(std::span<const SpeedReport> reports) {
     node.missed_report_count =
         is_missing && roles_[index] == NodeRole::kFollower ? node.missed_report_count + 1 : 0;
     if (is_missing) continue;
+    node.is_joining = false;
     const double overhead_seconds = std::isfinite(report.overhead_seconds) ? report.overhead_seconds : 0;
     item_seconds.push_back(report.item_seconds);
     node.link_seconds = std::max<double>(std::isfinite(report.link_seconds) ? report.link_seconds : 0,
@@ -140,18 +158,27 @@ std::vector<double> WorkBalancer::compute_slowness(double typical_seconds) const
   std::vector<double> slowness;
   for (const Node& node : nodes_) {
     const double seconds = std::max(node.get_home_seconds(), node.link_seconds - normal_link_seconds);
-    slowness.push_back(roles_[slowness.size()] == NodeRole::kDetached ? HUGE_VAL : seconds / typical_seconds);
+    const bool is_absent = node.is_joining || roles_[slowness.size()] == NodeRole::kDetached;
+    slowness.push_back(is_absent ? HUGE_VAL : seconds / typical_seconds);
   }
   return slowness;
 }
 
 void WorkBalancer::select_roles(double typical_seconds) {
   const std::vector<double> slowness = compute_slowness(typical_seconds);
+  const auto select_idle_role = [this](uint32_t index) {
+    const bool lags = index > 0 && nodes_[index].missed_report_count > maximum_missed_report_count_;
+    return lags ? NodeRole::kDetached : NodeRole::kFollower;
+  };
   std::vector<std::pair<double, uint32_t>> slow_nodes;
   double total_capacity = 0;
   for (uint32_t index = 0; index < nodes_.size(); ++index) {
     NodeRole& role = roles_[index];
     if (role == NodeRole::kDetached) continue;
+    if (nodes_[index].is_joining) {
+      role = select_idle_role(index);
+      continue;
+    }
     if (slowness[index] > (role == NodeRole::kFollower ? kFollowerExitSlowness : kFollowerEntrySlowness))
       slow_nodes.emplace_back(-slowness[index], index);
     role = slowness[index] > (role == NodeRole::kRelay ? kLeafEntrySlowness : kLeafExitSlowness)
@@ -165,8 +192,7 @@ void WorkBalancer::select_roles(double typical_seconds) {
     if (!is_dispensable(index, slowness)) continue;
     withheld_capacity -= nodes_[index].home_item_count / negated_slowness;
     if (withheld_capacity > kMaximumFollowerCapacity * total_capacity) break;
-    const bool lags = index > 0 && nodes_[index].missed_report_count > maximum_missed_report_count_;
-    roles_[index] = lags ? NodeRole::kDetached : NodeRole::kFollower;
+    roles_[index] = select_idle_role(index);
   }
 }
 

@@ -71,10 +71,10 @@ Status decode_rows(std::string_view encoded, std::span<const ArrayPatch> patches
 class StandaloneGang final : public Gang {
  public:
   StandaloneGang(const StandaloneStage& stage, Communicator& communicator, std::string& output)
-      : stage_(stage), communicator_(communicator), output_writer_(output) {}
+      : stage_(stage), communicator_(communicator), output_(output), output_writer_(output) {}
 
   JobId job_id() const override { return {1}; }
-  uint32_t attempt_number() const override { return 1; }
+  uint32_t attempt_number() const override { return stage_.attempt_number; }
   std::string_view parameters() const override { return stage_.parameters; }
   size_t input_count() const override { return stage_.inputs.size(); }
   uint32_t output_partition_count() const override { return 0; }
@@ -121,6 +121,36 @@ class StandaloneGang final : public Gang {
       stage_.on_work_reported(communicator_.node_index(), work_amount, busy_duration);
   }
 
+  void end_phase(std::string_view name) override {
+    // An attempt that reads no input has the records of the set-up from its checkpoint.
+    for (uint32_t writer = 0;
+         name == "retained input" && rank() == 0 && exists(get_setup_output_path(writer)); ++writer)
+      output_ += read_file(get_setup_output_path(writer), kMaximumRecordSizeBytes).value();
+    if (stage_.on_phase_ended && communicator_.local_rank() == 0)
+      stage_.on_phase_ended(communicator_.node_index(), name);
+  }
+
+  Result<RetainedBuffer> retain_buffer(std::string_view key, const SharedBuffer& buffer,
+                                       BufferScope scope) override {
+    LOCKSTEP_ASSIGN_OR_RETURN(RetainedBuffer retained, Gang::retain_buffer(key, buffer, scope));
+    if (stage_.workers.empty()) return retained;
+    if (restored_round() == 0) {
+      LOCKSTEP_RETURN_IF_ERROR(
+          store_file(get_setup_output_path(rank()), output_.substr(sizeof(kSolverRecordVersion))));
+    }
+    if (communicator_.local_rank() == 0)
+      stage_.workers.at(communicator_.node_index())->retained_bytes = to_string_view(buffer.bytes());
+    return retained;
+  }
+
+  Result<std::optional<RetainedBuffer>> find_retained_buffer(std::string_view, BufferScope) override {
+    if (stage_.workers.empty()) return std::nullopt;
+    const auto bytes =
+        std::make_shared<std::string>(stage_.workers.at(communicator_.node_index())->retained_bytes);
+    if (bytes->empty()) return std::nullopt;
+    return RetainedBuffer(bytes, to_bytes(*bytes));
+  }
+
   Status publish_preview(std::string_view, uint32_t height, uint32_t width,
                          std::span<const uint8_t> pixels) override {
     LOCKSTEP_CHECK(pixels.size() == size_t{height} * width);
@@ -135,6 +165,9 @@ class StandaloneGang final : public Gang {
       LOCKSTEP_RETURN_IF_ERROR(store_file(get_array_path(round, index, communicator_.node_index()),
                                           encode_rows(state.arrays[index])));
     }
+    // An earlier run with more nodes may have saved this round.
+    for (size_t index = 0; rank() == 0 && index < state.arrays.size(); ++index)
+      std::filesystem::remove(get_array_path(round, index, communicator_.node_count()));
     return rank() == 0 ? store_file(get_shared_state_path(round), to_string_view(state.shared_state))
                        : Status();
   }
@@ -167,6 +200,10 @@ class StandaloneGang final : public Gang {
     return make_error(ErrorCode::kFailedPrecondition, "{} needs a cluster", name);
   }
 
+  std::filesystem::path get_setup_output_path(uint32_t writer) const {
+    return stage_.directory / fmt::format("setup-output-{}", writer);
+  }
+
   std::filesystem::path get_shared_state_path(uint64_t round) const {
     return stage_.directory / fmt::format("checkpoint-{}-shared", round);
   }
@@ -177,6 +214,7 @@ class StandaloneGang final : public Gang {
 
   const StandaloneStage& stage_;
   Communicator& communicator_;
+  std::string& output_;
   FieldWriter output_writer_;
 };
 

@@ -8,11 +8,21 @@
 
 namespace lockstep::ptycho {
 
+/// What a node's worker keeps between attempts.
+struct StandaloneWorker {
+  std::string retained_bytes;  ///< Of the only key. Empty without a buffer.
+};
+
 struct StandaloneStage {
   std::string parameters;
   std::vector<UploadedDataset> inputs;
   std::filesystem::path directory;  ///< Shared by all ranks. It keeps every checkpoint.
   uint64_t restored_round = 0;
+  uint32_t attempt_number = 1;
+  /// For each node. Without them, no memory is retained.
+  std::vector<std::shared_ptr<StandaloneWorker>> workers;
+  /// Each node's first rank calls it with the name of Gang::end_phase.
+  std::function<void(uint32_t node_index, std::string_view phase)> on_phase_ended;
   /// Each node's first rank calls it in every round, with the arguments of Gang::report_work.
   std::function<void(uint32_t node_index, double frame_count, Duration busy_duration)> on_work_reported;
   std::function<void(const Progress&)> on_progress_reported;

@@ -40,11 +40,14 @@ Quantization NodeState::get_probe_quantization() const {
 }
 
 Result<NodeState> allocate_node_state(Communicator& communicator, const SolverParameters& parameters,
-                                      const NodeFrames& input, const ScanModel& model) {
+                                      const NodeFrames& input, const ScanModel& model,
+                                      const KnownLayout& known) {
   NodeState state{.parameters = parameters, .rule = make_update_rule(parameters, model), .model = model};
   LOCKSTEP_ASSIGN_OR_RETURN(state.frames, place_frames(communicator, input, model.placement));
   LOCKSTEP_ASSIGN_OR_RETURN(state.region,
-                            plan_object_region(communicator, state.frames, parameters.allreduce_mode));
+                            plan_object_region(communicator, state.frames, parameters.allreduce_mode,
+                                               known.placement == model.placement ? known.region : nullptr));
+  state.joining_nodes = known.joining_nodes;
   state.has_shared_groups =
       std::ranges::any_of(input.groups, [](const WorkGroup& group) { return group.holder_count > 1; });
   state.has_dense_sums = state.is_dense() || communicator.node_count() == 1;

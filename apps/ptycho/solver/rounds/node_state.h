@@ -41,6 +41,13 @@ struct ReplicatedScalars {
   std::array<ProbeSumHeader, kMaximumPendingProbeSumCount> probe_sum_headers{};
 };
 
+/// What a retry knows without a collective. Equal on all ranks.
+struct KnownLayout {
+  FramePlacement placement;
+  std::shared_ptr<const SharedRegion> region;  ///< ObjectRegion::gang_region for `placement`, or null.
+  std::vector<uint32_t> joining_nodes;         ///< They start the rounds late, as followers.
+};
+
 struct NodeState {
   SolverParameters parameters;
   UpdateRule rule;
@@ -48,6 +55,7 @@ struct NodeState {
   bool has_shared_groups = false;  ///< Whether any frame of the scan has several holders.
   /// Whether the object's sums are dense sums, as they also are on a single node.
   bool has_dense_sums = false;
+  std::vector<uint32_t> joining_nodes;  ///< As in KnownLayout.
   ObjectRegion region;
   ScanModel model;
   /// Set in a trial: this many last frames add only to the error, and the others only to the gradients.
@@ -131,8 +139,10 @@ struct NodeState {
 /// bits. Consecutive integers stand for terms that are at least `minimum_step` apart.
 Quantization make_quantization(float maximum_term, uint64_t term_count, float minimum_step = 0);
 
-/// Collective. Places the frames of `input`. All arrays start as zeros.
+/// Collective. Places the frames of `input`. All arrays start as zeros. With a `known` region for the
+/// placement of `model`, it involves no other node.
 Result<NodeState> allocate_node_state(Communicator& communicator, const SolverParameters& parameters,
-                                      const NodeFrames& input, const ScanModel& model);
+                                      const NodeFrames& input, const ScanModel& model,
+                                      const KnownLayout& known = {});
 
 }  // namespace lockstep::ptycho

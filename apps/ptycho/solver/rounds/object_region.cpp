@@ -39,6 +39,39 @@ std::vector<Rectangle> find_tile_runs(ObjectTiling tiling, const Rectangle& tile
   return runs;
 }
 
+/// Collective. `region` has its tiling and its area.
+Result<std::shared_ptr<const SharedRegion>> gather_gang_region(Communicator& communicator,
+                                                               const NodeFrames& frames,
+                                                               const ObjectRegion& region) {
+  const auto [height, width] = frames.scan.object_shape;
+  const Rectangle object_tiles = region.tiling.get_touched_tiles({0, 0, height, width});
+  std::span<Rectangle> node_areas;
+  std::span<int32_t> frame_counts;
+  NodeArrayAllocator allocator;
+  allocator.add_array(node_areas, communicator.node_count());
+  allocator.add_array(frame_counts, object_tiles.row_count * object_tiles.column_count);
+  LOCKSTEP_ASSIGN_OR_RETURN(const SharedBuffer buffer, allocator.allocate_arrays(communicator));
+  if (communicator.local_rank() == 0) {
+    // One node writes each area, so an integer sum copies its bits.
+    node_areas[communicator.node_index()] = convert_to_planar(region.area);
+    for (const Position& position : frames.positions) {
+      const Rectangle tiles =
+          region.tiling.get_touched_tiles(get_reachable_area(position, position, frames.scan));
+      for (int64_t row = tiles.row; row < tiles.end_row(); ++row) {
+        for (int32_t& count :
+             frame_counts.subspan(row * object_tiles.column_count + tiles.column, tiles.column_count))
+          ++count;
+      }
+    }
+  }
+  LOCKSTEP_RETURN_IF_ERROR(communicator.start_node_allreduce(buffer.as_span<int32_t>()).wait());
+  return std::make_shared<const SharedRegion>(SharedRegion{int64_t{2} * height,
+                                                           width,
+                                                           region.tiling.tile_width,
+                                                           {node_areas.begin(), node_areas.end()},
+                                                           {frame_counts.begin(), frame_counts.end()}});
+}
+
 }  // namespace
 
 Rectangle ObjectTiling::get_touched_tiles(const Rectangle& area) const {
@@ -61,50 +94,27 @@ Rectangle get_reachable_area(Position first, Position last, const ScanSummary& s
 }
 
 Result<ObjectRegion> plan_object_region(Communicator& communicator, const NodeFrames& frames,
-                                        AllreduceMode mode) {
+                                        AllreduceMode mode, std::shared_ptr<const SharedRegion> gang_region) {
   const Rectangle object{0, 0, frames.scan.object_shape.height, frames.scan.object_shape.width};
   const ObjectTiling tiling = select_tiling(object);
-  const Rectangle object_tiles = tiling.get_touched_tiles(object);
   const Rectangle node_tiles = tiling.get_touched_tiles(get_bounding_area(frames));
   const Rectangle area = object.intersect(tiling.get_tile_pixels(node_tiles));
   const Rectangle bounds = mode == AllreduceMode::kDense ? object : area;
   ObjectRegion region{
       .tiling = tiling, .bounds = bounds, .stride = get_planar_stride(bounds.column_count), .area = area};
-
-  std::span<Rectangle> node_areas;
-  std::span<int32_t> frame_counts;
-  NodeArrayAllocator allocator;
-  allocator.add_array(node_areas, communicator.node_count());
-  allocator.add_array(frame_counts, object_tiles.row_count * object_tiles.column_count);
-  LOCKSTEP_ASSIGN_OR_RETURN(const SharedBuffer buffer, allocator.allocate_arrays(communicator));
-  const auto get_frame_count = [&](int64_t row, int64_t column) -> int32_t& {
-    return frame_counts[row * object_tiles.column_count + column];
-  };
-  if (communicator.local_rank() == 0) {
-    // One node writes each area, so an integer sum copies its bits.
-    node_areas[communicator.node_index()] = convert_to_planar(area);
-    for (const Position& position : frames.positions) {
-      const Rectangle tiles = tiling.get_touched_tiles(get_reachable_area(position, position, frames.scan));
-      for (int64_t row = tiles.row; row < tiles.end_row(); ++row) {
-        for (int32_t& count : std::span(&get_frame_count(row, tiles.column), tiles.column_count)) ++count;
-      }
-    }
+  if (!gang_region) {
+    LOCKSTEP_ASSIGN_OR_RETURN(gang_region, gather_gang_region(communicator, frames, region));
   }
-  LOCKSTEP_RETURN_IF_ERROR(communicator.start_node_allreduce(buffer.as_span<int32_t>()).wait());
+  LOCKSTEP_CHECK(gang_region->node_areas[communicator.node_index()] == convert_to_planar(area));
 
+  const std::vector<int32_t>& frame_counts = gang_region->tile_item_counts;
+  const int64_t column_count = tiling.get_touched_tiles(object).column_count;
   region.patches = find_tile_runs(tiling, node_tiles, object, [&](int64_t row, int64_t column) {
-    return get_frame_count(row, column) > 0;
+    return frame_counts[row * column_count + column] > 0;
   });
   region.maximum_overlap = static_cast<uint32_t>(std::ranges::max(frame_counts));
   region.used_tile_count = frame_counts.size() - std::ranges::count(frame_counts, 0);
-  if (communicator.local_rank() == 0) {
-    region.gang_region =
-        std::make_shared<SharedRegion>(SharedRegion{2 * object.row_count,
-                                                    object.column_count,
-                                                    tiling.tile_width,
-                                                    {node_areas.begin(), node_areas.end()},
-                                                    {frame_counts.begin(), frame_counts.end()}});
-  }
+  if (communicator.local_rank() == 0) region.gang_region = std::move(gang_region);
   return region;
 }
 

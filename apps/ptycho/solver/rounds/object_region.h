@@ -59,8 +59,8 @@ inline Rectangle get_frame_area(Position position, FrameShape shape) {
 /// Returns the pixels that a frame with an uncorrected position from `first` to `last` can cover.
 Rectangle get_reachable_area(Position first, Position last, const ScanSummary& scan);
 
-/// Collective. In dense mode the bounds are the whole object.
+/// Collective, unless the `gang_region` is known. In dense mode the bounds are the whole object.
 Result<ObjectRegion> plan_object_region(Communicator& communicator, const NodeFrames& frames,
-                                        AllreduceMode mode);
+                                        AllreduceMode mode, std::shared_ptr<const SharedRegion> gang_region);
 
 }  // namespace lockstep::ptycho

@@ -74,7 +74,8 @@ Status Reconstruction::run_first_rank(const std::function<Status()>& run_rounds)
   jobs_.set_poll_function([this] { static_cast<void>(run_->sums.poll()); });
   views_.restart_at_round(round_);
   scalars_ = *state_->scalars;
-  LOCKSTEP_RETURN_IF_ERROR(initialize_step_sizes());
+  // A joining node may be detached before it starts. Its first round then fails like any later one.
+  if (Status status = initialize_step_sizes(); !status.ok() && !is_detached()) return status;
   // A checkpoint does not store pending weights.
   if (scalars_.next_weight_round.value_or(round_) < round_)
     run_->pass->start_weight_sum({SumKind::kWeights, *scalars_.next_weight_round}, WeightVersion::kNext, 0);

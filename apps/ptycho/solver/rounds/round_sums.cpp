@@ -15,7 +15,8 @@ WorkQueue make_work_queue(const Communicator& communicator, const NodeState& sta
     const WorkOptions options{
         .has_delayed_sums = state.rule.object_delay > 0,
         .maximum_missed_report_count =
-            std::max(kMinimumLaggingReportCount, kMaximumLaggingRoundCount / state.rule.probe_interval)};
+            std::max(kMinimumLaggingReportCount, kMaximumLaggingRoundCount / state.rule.probe_interval),
+        .joining_nodes = state.joining_nodes};
     return {frames.groups, communicator.node_count(), communicator.node_index(), frames.item_ids, options};
   }
   std::vector<uint32_t> item_ids(frames.positions.size());
