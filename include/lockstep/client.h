@@ -84,6 +84,10 @@ class Client {
 
   /// Administrators only. A draining worker gets no new work, and its blocks move to other workers.
   virtual Status set_worker_draining(uint32_t worker_id, bool is_draining) = 0;
+  /// Administrators only. Creates or replaces the account of this name. ClusterInfo lists the accounts.
+  virtual Status set_account(const Account& account) = 0;
+  /// Administrators only. Also succeeds if no account has this name.
+  virtual Status delete_account(std::string_view name) = 0;
 };
 
 }  // namespace lockstep

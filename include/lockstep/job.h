@@ -118,6 +118,9 @@ struct Stage {
   /// Without `defers_slots`: the slots that the gang holds, besides its own, for the tasks that produce its
   /// batches. Those tasks also use any free slot.
   uint32_t producer_slot_count = 1;
+  /// If nonzero, the scheduler selects the rank count between this and `process_count`, from the slots that
+  /// the gang can get without waiting. After a checkpoint, only `minimum_rank_count` lets the count change.
+  uint32_t minimum_initial_rank_count = 0;
 };
 
 struct Job {

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "lockstep/account.h"
 #include "lockstep/job.h"
 #include "lockstep/status.h"
 
@@ -78,6 +79,7 @@ struct AttemptInfo {
   /// The last other job whose gang released slots for which this attempt waited.
   std::optional<JobId> awaited_job_id;
   std::optional<GangProfile> profile;  ///< Of a committed attempt.
+  bool is_preempted = false;  ///< Fenced by the scheduler, which is not a failure.
 };
 
 struct StageInfo {
@@ -167,6 +169,8 @@ struct ClusterInfo {
   std::string metrics_token;  ///< For Prometheus. Only an administrator receives it.
   std::map<std::string, double> metrics;
   std::vector<std::string> warnings;  ///< Conditions that an operator should resolve, such as low disk space.
+  std::vector<AccountInfo> accounts;  ///< Sorted by name.
+  std::string account_name;  ///< This user's. Empty if it has none.
 };
 
 /// Counts the slots of the workers that accept work and have all `required_labels`.

@@ -251,6 +251,18 @@ class ClusterClient final : public Client, public ProcessBound<ClusterClient> {
     return storage_->set_worker_draining(worker_id, is_draining);
   }
 
+  Status set_account(const Account& account) override {
+    proto::ClientRequest request;
+    *request.mutable_set_account() = to_proto(account);
+    return call_coordinator(request).status();
+  }
+
+  Status delete_account(std::string_view name) override {
+    proto::ClientRequest request;
+    request.set_delete_account(std::string(name));
+    return call_coordinator(request).status();
+  }
+
  private:
   /// `wait_duration` is how long the request asks the coordinator to wait.
   Result<proto::ClientResponse> call_coordinator(const proto::ClientRequest& request,

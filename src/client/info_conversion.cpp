@@ -55,6 +55,7 @@ AttemptInfo convert_attempt(const proto::AttemptInfo& attempt) {
       .awaited_job_id =
           attempt.awaited_job_id() > 0 ? std::optional(JobId{attempt.awaited_job_id()}) : std::nullopt,
       .profile = attempt.has_profile() ? std::optional(convert_profile(attempt.profile())) : std::nullopt,
+      .is_preempted = attempt.is_preempted(),
   };
 }
 
@@ -116,7 +117,27 @@ WorkerInfo convert_worker(const proto::WorkerInfo& worker) {
   };
 }
 
+AccountInfo convert_account(const proto::AccountInfo& info) {
+  const proto::Account& message = info.account();
+  Account account{.name = message.name(),
+                  .users = {message.users().begin(), message.users().end()},
+                  .guaranteed_slot_count = message.guaranteed_slot_count()};
+  if (message.has_maximum_priority()) account.maximum_priority = message.maximum_priority();
+  if (message.has_storage_quota_bytes()) account.storage_quota_bytes = message.storage_quota_bytes();
+  return {std::move(account), info.used_slot_count(), info.stored_bytes()};
+}
+
 }  // namespace
+
+proto::Account to_proto(const Account& account) {
+  proto::Account message;
+  message.set_name(account.name);
+  message.mutable_users()->Assign(account.users.begin(), account.users.end());
+  message.set_guaranteed_slot_count(account.guaranteed_slot_count);
+  if (account.maximum_priority) message.set_maximum_priority(*account.maximum_priority);
+  if (account.storage_quota_bytes) message.set_storage_quota_bytes(*account.storage_quota_bytes);
+  return message;
+}
 
 JobInfo from_proto(const proto::JobInfo& job) {
   return {
@@ -154,6 +175,8 @@ ClusterInfo from_proto(const proto::ClusterInfo& cluster) {
       .metrics_token = cluster.metrics_token(),
       .metrics = convert_metrics(cluster.metrics()),
       .warnings = {cluster.warnings().begin(), cluster.warnings().end()},
+      .accounts = convert_each(cluster.accounts(), convert_account),
+      .account_name = cluster.account_name(),
   };
 }
 

@@ -6,6 +6,7 @@
 
 namespace lockstep {
 
+proto::Account to_proto(const Account& account);
 JobInfo from_proto(const proto::JobInfo& job);
 std::vector<JobInfo> from_proto(const proto::JobList& list);
 LogPage from_proto(const proto::Logs& logs);

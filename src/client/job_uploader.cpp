@@ -112,6 +112,7 @@ Status JobUploader::add_stage(const Job& job, const Stage& stage, uint32_t progr
     resources.set_memory_bytes(stage.rank_resources.memory_bytes);
   }
   message.set_minimum_rank_count(stage.minimum_rank_count);
+  message.set_minimum_initial_rank_count(stage.minimum_initial_rank_count);
   message.set_replaces_stragglers(stage.replaces_stragglers);
   message.set_collective_timeout_seconds(to_seconds(stage.collective_timeout));
   if (const std::optional<StatefulService>& service = stage.stateful_service) {

@@ -7,7 +7,7 @@
 namespace lockstep::coordinator {
 
 GangRequest GangStage::make_request() const {
-  return {.rank_count = spec_.process_count(),
+  GangRequest request{.rank_count = spec_.process_count(),
           .previous_nodes = attempts_.list_nodes(),
           .avoided_workers = retry_policy_.get_avoided_workers(),
           .minimum_rank_count = spec_.minimum_rank_count(),
@@ -17,6 +17,17 @@ GangRequest GangStage::make_request() const {
           .shrinks_at_once = spec_.defers_reservation(),
           .defers_slots = spec_.defers_slots(),
           .spare_workers = spares_.get_workers()};
+  if (spec_.minimum_initial_rank_count() == 0) return request;
+  request.shrinks_at_once = true;
+  if (attempts_.get_last_commit() == nullptr) {
+    request.minimum_rank_count = spec_.minimum_initial_rank_count();
+    return request;
+  }
+  uint32_t rank_count = 0;
+  for (const WorkerSlots& node : request.previous_nodes) rank_count += node.slot_count;
+  request.minimum_rank_count = std::min(request.minimum_rank_count, rank_count);
+  if (request.minimum_rank_count == 0) request.rank_count = rank_count;
+  return request;
 }
 
 void GangStage::request_slots() {

@@ -135,6 +135,12 @@ class JobValidator {
       return make_error(ErrorCode::kInvalidArgument, "an input with is_batched requires a gang stage");
     if (stage.defers_slots() && !has_batched_input)
       return make_error(ErrorCode::kInvalidArgument, "defers_slots requires an input with is_batched");
+    const uint32_t initial_count = stage.minimum_initial_rank_count();
+    if (initial_count > (stage.kind() == proto::STAGE_KIND_GANG ? stage.process_count() : 0)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "minimum_initial_rank_count {} requires a gang stage with at least that rank_count",
+                        initial_count);
+    }
     const uint32_t minimum_count = stage.minimum_rank_count();
     if (stage.kind() != proto::STAGE_KIND_GANG) {
       if (minimum_count == 0 && !stage.replaces_stragglers() && get_rank_resources(stage) == RankResources())
@@ -152,7 +158,8 @@ class JobValidator {
                  spec_.stages(static_cast<int>(input.stage_index())).kind() != proto::STAGE_KIND_GANG;
         });
     const auto& labels = spec_.required_labels();
-    return scheduler_.check_gang_size(minimum_count > 0 ? minimum_count : stage.process_count(),
+    const uint32_t required_count = minimum_count > 0 ? minimum_count : stage.process_count();
+    return scheduler_.check_gang_size(initial_count > 0 ? initial_count : required_count,
                                       {labels.begin(), labels.end()}, get_rank_resources(stage),
                                       has_producer_slots ? stage.producer_slot_count() : 0);
   }
