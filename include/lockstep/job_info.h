@@ -79,7 +79,7 @@ struct AttemptInfo {
   /// The last other job whose gang released slots for which this attempt waited.
   std::optional<JobId> awaited_job_id;
   std::optional<GangProfile> profile;  ///< Of a committed attempt.
-  bool is_preempted = false;  ///< Fenced by the scheduler, which is not a failure.
+  bool is_preempted = false;           ///< Fenced by the scheduler, which is not a failure.
 };
 
 struct StageInfo {
@@ -170,7 +170,7 @@ struct ClusterInfo {
   std::map<std::string, double> metrics;
   std::vector<std::string> warnings;  ///< Conditions that an operator should resolve, such as low disk space.
   std::vector<AccountInfo> accounts;  ///< Sorted by name.
-  std::string account_name;  ///< This user's. Empty if it has none.
+  std::string account_name;           ///< This user's. Empty if it has none.
 };
 
 /// Counts the slots of the workers that accept work and have all `required_labels`.

@@ -8,6 +8,7 @@
 #include "ptycho/formats/files/mask_file.h"
 #include "ptycho/formats/files/probe_file.h"
 #include "ptycho/formats/input_error.h"
+#include "ptycho/job/rank_range.h"
 #include "ptycho/records/input_records.h"
 #include "ptycho/stages/beam_stages.h"
 #include "ptycho/stages/filter_stage.h"
@@ -15,40 +16,6 @@
 
 namespace lockstep::ptycho {
 namespace {
-
-constexpr uint64_t kDefaultFramesPerRank = 32;
-
-uint32_t count_fitting_ranks(const ClusterInfo& cluster, const ReconstructionOptions& options) {
-  uint32_t rank_count = 0;
-  for (const WorkerInfo& worker : cluster.workers) {
-    if (!is_usable_worker(worker, options.labels)) continue;
-    rank_count += options.parameters.rank_resources.count_fitting_ranks(worker.slot_count, worker.gpu_count,
-                                                                        worker.memory_bytes);
-  }
-  return rank_count;
-}
-
-uint32_t count_free_ranks(ClusterInfo cluster, const ReconstructionOptions& options) {
-  for (WorkerInfo& worker : cluster.workers) {
-    worker.slot_count = worker.free_slot_count;
-    worker.gpu_count = worker.free_gpu_count;
-    worker.memory_bytes = worker.free_memory_bytes;
-  }
-  return count_fitting_ranks(cluster, options);
-}
-
-/// By default a gang takes at most half of the resources, so that it still fits after the loss of a worker.
-/// Above 30% it takes only free ones, because other gangs cannot be preempted.
-Result<uint32_t> select_rank_count(Client& client, const ReconstructionOptions& options,
-                                   uint64_t frame_count) {
-  if (options.parameters.rank_count > 0) return options.parameters.rank_count;
-  LOCKSTEP_ASSIGN_OR_RETURN(const ClusterInfo cluster, client.get_cluster());
-  const uint32_t fitting_count = count_fitting_ranks(cluster, options);
-  const uint32_t limit =
-      std::max(1u, std::clamp(count_free_ranks(cluster, options), fitting_count * 3 / 10, fitting_count / 2));
-  if (frame_count == 0) return limit;
-  return static_cast<uint32_t>(std::clamp<uint64_t>(frame_count / kDefaultFramesPerRank, 1, limit));
-}
 
 Result<FilterPlan> make_filter_plan(const ScanDescription& description, const ReconstructionOptions& options,
                                     uint32_t rank_count) {
@@ -134,7 +101,7 @@ Status check_rank_count(Client& client, const ReconstructionOptions& options) {
   const uint32_t required_count = parameters.minimum_rank_count > 0
                                       ? std::min(parameters.minimum_rank_count, parameters.rank_count)
                                       : parameters.rank_count;
-  const uint32_t fitting_count = count_fitting_ranks(cluster, options);
+  const uint32_t fitting_count = count_fitting_ranks(cluster, options.labels, parameters.rank_resources);
   if (parameters.rank_resources != RankResources() && fitting_count < std::max(required_count, 1u)) {
     return make_input_error(
         "a gang of {} ranks with {} each exceeds the {} such ranks that fit on the usable workers",
@@ -155,8 +122,13 @@ Status check_position_count(const ScanDescription& description) {
 Result<ReconstructionJob> make_reconstruction_job(Client& client, const StoredScan& scan,
                                                   const ScanDescription& description,
                                                   const ReconstructionOptions& options) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const uint32_t rank_count,
-                            select_rank_count(client, options, description.get_frame_count()));
+  RankRange ranks{.maximum = options.parameters.rank_count};
+  if (ranks.maximum == 0) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const ClusterInfo cluster, client.get_cluster());
+    ranks = select_rank_range(cluster, options.labels, options.parameters.rank_resources,
+                              description.get_frame_count());
+  }
+  const uint32_t rank_count = ranks.maximum;
   LOCKSTEP_ASSIGN_OR_RETURN(const FilterPlan plan, make_filter_plan(description, options, rank_count));
   const ScanGeometry& geometry = plan.geometry;
   LOCKSTEP_ASSIGN_OR_RETURN(const std::optional<Probe> probe,
@@ -191,11 +163,11 @@ Result<ReconstructionJob> make_reconstruction_job(Client& client, const StoredSc
                  .replaces_stragglers = parameters.checkpoint_interval > 0,
                  .rank_resources = options.parameters.rank_resources});
   Stage& solver = job.stages.back();
-  // Other gangs cannot be preempted. A user's solver may save rank_state, which needs a constant rank count.
-  if (options.parameters.rank_count == 0 && !options.user_code.has_solver()) {
-    if (solver.minimum_rank_count == 0) solver.minimum_rank_count = std::max(rank_count / 2, 1U);
-    // The gang has no input stream, so this only lets it shrink instead of waiting for other jobs.
-    solver.defers_reservation = true;
+  if (ranks.minimum > 0) {
+    solver.minimum_initial_rank_count =
+        solver.minimum_rank_count > 0 ? solver.minimum_rank_count : ranks.minimum;
+    // A user's solver may save rank_state, which needs a constant rank count.
+    if (!options.user_code.has_solver()) solver.minimum_rank_count = solver.minimum_initial_rank_count;
   }
   LOCKSTEP_ASSIGN_OR_RETURN(
       solver, apply_user_solver(options.user_code, plan.metadata, options.parameters.geometry, geometry,

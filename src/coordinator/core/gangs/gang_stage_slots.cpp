@@ -8,19 +8,20 @@ namespace lockstep::coordinator {
 
 GangRequest GangStage::make_request() const {
   GangRequest request{.rank_count = spec_.process_count(),
-          .previous_nodes = attempts_.list_nodes(),
-          .avoided_workers = retry_policy_.get_avoided_workers(),
-          .minimum_rank_count = spec_.minimum_rank_count(),
-          // This and every worse defect delays all ranks.
-          .shrink_severity = proto::WORKER_DEFECT_SLOW_PROCESSOR,
-          .rank_resources = get_rank_resources(spec_),
-          .shrinks_at_once = spec_.defers_reservation(),
-          .defers_slots = spec_.defers_slots(),
-          .spare_workers = spares_.get_workers()};
+                      .previous_nodes = attempts_.list_nodes(),
+                      .avoided_workers = retry_policy_.get_avoided_workers(),
+                      .minimum_rank_count = spec_.minimum_rank_count(),
+                      // This and every worse defect delays all ranks.
+                      .shrink_severity = proto::WORKER_DEFECT_SLOW_PROCESSOR,
+                      .rank_resources = get_rank_resources(spec_),
+                      .shrinks_at_once = spec_.defers_reservation(),
+                      .defers_slots = spec_.defers_slots(),
+                      .spare_workers = spares_.get_workers()};
   if (spec_.minimum_initial_rank_count() == 0) return request;
   request.shrinks_at_once = true;
   if (attempts_.get_last_commit() == nullptr) {
-    request.minimum_rank_count = spec_.minimum_initial_rank_count();
+    if (request.minimum_rank_count == 0 || request.minimum_rank_count > spec_.minimum_initial_rank_count())
+      request.minimum_rank_count = spec_.minimum_initial_rank_count();
     return request;
   }
   uint32_t rank_count = 0;
