@@ -94,10 +94,7 @@ def test_later_scan_passes_a_blocked_one_if_only_one_gang_fits(
     assert has_result()
 
 
-KEEPS_ITS_SIZE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it needs minimum_ranks")
-
-
-@pytest.mark.parametrize("has_own_solver", [False, pytest.param(True, marks=KEEPS_ITS_SIZE)])
+@pytest.mark.parametrize("has_own_solver", [False, True])
 def test_default_scan_shrinks_to_the_slots_that_another_gang_leaves(
     start_cluster, start_detector, small_scan, tmp_path, has_own_solver
 ):
@@ -113,8 +110,7 @@ def test_default_scan_shrinks_to_the_slots_that_another_gang_leaves(
     pipeline = Pipeline(cluster, tmp_path, settings)
     detector.send_series(1)
     pipeline.wait_for_frames(100)
-    with contextlib.suppress(TimeoutError):
-        wait_until(list_attempts, timeout_seconds=3 if has_own_solver else 90)
+    wait_until(list_attempts, timeout_seconds=90)
     assert [len(attempt["ranks"]) for attempt in list_attempts()] in ([1], [2])
 
 
