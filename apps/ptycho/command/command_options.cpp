@@ -59,15 +59,19 @@ void add_reconstruct_options(CLI::App& command, ReconstructOptions& options) {
   add_user_code_options(command, options.pipeline.reconstruction.user_code);
 }
 
+std::string get_setting_key(const CLI::Option& option) {
+  std::string key = option.get_lnames().front();
+  std::ranges::replace(key, '-', '_');
+  return key;
+}
+
 Settings collect_settings(const CLI::App& command) {
   Settings settings;
   for (const CLI::Option* option : command.get_options()) {
     if (option->get_lnames().empty() || option == command.get_help_ptr()) continue;
-    std::string key = option->get_lnames().front();
-    std::ranges::replace(key, '-', '_');
     std::string value = option->get_expected_min() == 0 ? "false" : option->get_default_str();
     if (option->count() > 0) value = fmt::format("{}", fmt::join(option->results(), ","));
-    if (!value.empty() && value != "[]" && value != "{}") settings[key] = value;
+    if (!value.empty() && value != "[]" && value != "{}") settings[get_setting_key(*option)] = value;
   }
   return settings;
 }

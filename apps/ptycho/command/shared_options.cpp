@@ -27,8 +27,6 @@ void add_position_options(CLI::App& command, PipelineOptions& options) {
       "A CSV file with the columns x and y, pandabox://HOST[:PORT], or tcp://HOST:PORT of JSON messages");
   add_parsed_option(command, "--position-unit", stream.metres_per_unit, parse_length_unit,
                     "Such as um; the default is the source's own unit, or else m");
-  add_parsed_option(command, "--position-axes", options.reconstruction.parameters.geometry.position_axes,
-                    parse_axis_mapping, "The signs and order of the axes, such as x,-y or y,x");
   command.add_option("--x-channel", stream.x_channel, "The channel of live x positions");
   command.add_option("--y-channel", stream.y_channel, "The channel of live y positions");
   command
@@ -56,6 +54,8 @@ void add_geometry_options(CLI::App& command, GeometryOptions& options) {
       ->delimiter(',');
   add_parsed_option(command, "--detector-orientation", options.detector_orientation, parse_axis_mapping,
                     "Flips or rotates each frame, such as x,-y or y,x");
+  add_parsed_option(command, "--position-axes", options.position_axes, parse_axis_mapping,
+                    "The signs and order of the positions' axes, such as x,-y or y,x");
 }
 
 void add_filter_options(CLI::App& command, ReconstructionOptions& options) {
@@ -160,16 +160,19 @@ void add_solver_options(CLI::App& command, ReconstructionOptions& options) {
   command.add_option("--labels", options.labels, "Use only workers with all these labels")->delimiter(',');
 }
 
-void add_pipeline_options(CLI::App& command, PipelineOptions& options) {
-  ReconstructionOptions& reconstruction = options.reconstruction;
+void add_reconstruction_options(CLI::App& command, ReconstructionOptions& reconstruction) {
   add_solver_options(command, reconstruction);
   command.add_option("--probe", reconstruction.probe_path,
                      "The initial probe: a .npy file or an earlier result");
   command.add_option("--defocus", reconstruction.parameters.defocus,
                      "Without --probe: the sample's distance from the focus, in m; the default is a search");
-  add_position_options(command, options);
   add_geometry_options(command, reconstruction.parameters.geometry);
   add_filter_options(command, reconstruction);
+}
+
+void add_pipeline_options(CLI::App& command, PipelineOptions& options) {
+  add_reconstruction_options(command, options.reconstruction);
+  add_position_options(command, options);
   add_gateway_options(command, options.gateway, options.gateway_labels);
 }
 

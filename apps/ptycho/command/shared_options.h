@@ -28,7 +28,10 @@ void add_concurrent_scans_option(CLI::App& command, uint32_t& concurrent_scan_co
 /// Adds the options of the solver and its job.
 void add_solver_options(CLI::App& command, ReconstructionOptions& options);
 
-/// Adds those, and the options of the positions, geometry, filter and gateways.
+/// Adds those, and the options of the probe, geometry and filter.
+void add_reconstruction_options(CLI::App& command, ReconstructionOptions& reconstruction);
+
+/// Adds those, and the options of the positions and gateways.
 void add_pipeline_options(CLI::App& command, PipelineOptions& options);
 
 }  // namespace lockstep::ptycho

@@ -2,6 +2,7 @@
 #include "lockstep/program.h"
 #include "ptycho/command/command_line.h"
 #include "ptycho/command/command_options.h"
+#include "ptycho/command/reprocess_command.h"
 #include "ptycho/pipeline/services.h"
 
 namespace lockstep::ptycho {
@@ -52,6 +53,7 @@ void add_pipeline_commands(CommandLine& command_line) {
   add_command("export", "scan", run_pipeline_export_command,
               "Write the result or the frames of a stored scan");
   add_command("delete", "scan", run_pipeline_delete_command, "Delete a stored scan and its result");
+  add_reprocess_command(command_line, pipeline);
 }
 
 }  // namespace

@@ -81,8 +81,11 @@ Status OptionsHistory::delete_unused_options() const {
   return {};
 }
 
-Result<std::shared_ptr<PipelineOptions>> OptionsHistory::read_saved_options(JobId job_id) const {
-  LOCKSTEP_ASSIGN_OR_RETURN(const std::string record, records_.read_record(job_id.value));
+Result<std::shared_ptr<PipelineOptions>> read_saved_options(Client& client, const std::string& pipeline_name,
+                                                            JobId job_id) {
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const std::string record,
+      RetainedRecords(client, pipeline_name, kOptionsRecordsName).read_record(job_id.value));
   LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t own_hash, hash_executable());
   FieldReader reader(to_bytes(record));
   uint64_t executable_hash = 0;
@@ -130,7 +133,8 @@ Result<std::shared_ptr<const PipelineOptions>> OptionsHistory::load_options(cons
   if (scan.options_job_id == job_id_) return std::make_shared<const PipelineOptions>(options_);
   const std::lock_guard lock(mutex_);
   if (cached_options_ && cached_job_id_ == scan.options_job_id) return cached_options_;
-  Result<std::shared_ptr<PipelineOptions>> options = read_saved_options(scan.options_job_id);
+  Result<std::shared_ptr<PipelineOptions>> options =
+      read_saved_options(client_, options_.name, scan.options_job_id);
   const bool is_saved = options.ok();
   if (options.status().code() == ErrorCode::kNotFound) options = restore_geometry_options(scan);
   if (options.status().code() == ErrorCode::kNotFound) options = std::make_shared<PipelineOptions>(options_);

@@ -9,13 +9,23 @@
 
 namespace lockstep::ptycho {
 
+inline constexpr char kOptionsRecordsName[] = "options";
+
+/// Returns the options of a pipeline's job, with temporary copies of their files. Returns kNotFound if the
+/// job has saved none, or if another executable has.
+Result<std::shared_ptr<PipelineOptions>> read_saved_options(Client& client, const std::string& pipeline_name,
+                                                            JobId job_id);
+
 /// Thread-safe.
 class OptionsHistory {
  public:
   /// `options` are those of the job `job_id`, with the paths that the files have on this worker. The
   /// references must stay valid.
   OptionsHistory(Client& client, const PipelineOptions& options, JobId job_id)
-      : client_(client), options_(options), job_id_(job_id), records_(client, options.name, "options") {}
+      : client_(client),
+        options_(options),
+        job_id_(job_id),
+        records_(client, options.name, kOptionsRecordsName) {}
 
   /// Saves this job's options and their files for its successors.
   Status save_options() const;
@@ -27,8 +37,6 @@ class OptionsHistory {
   Result<std::shared_ptr<const PipelineOptions>> load_options(const ScanStatus& scan);
 
  private:
-  /// Returns kNotFound if the job has saved none, or if another executable has.
-  Result<std::shared_ptr<PipelineOptions>> read_saved_options(JobId job_id) const;
   /// Returns the current options, with the geometry that is stored with `scan`.
   Result<std::shared_ptr<PipelineOptions>> restore_geometry_options(const ScanStatus& scan) const;
 

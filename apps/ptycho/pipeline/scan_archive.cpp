@@ -117,14 +117,10 @@ Status run_archive(Task& task) {
   return status.code() == ErrorCode::kCancelled ? Status() : status;
 }
 
-Result<fs::path> find_archive_file(Client& client, const std::string& scan_name) {
-  const size_t separator = scan_name.find('/');
-  const Status not_found(ErrorCode::kNotFound, scan_name + " has no archive file");
-  if (separator == std::string::npos || separator == 0) return not_found;
-  const std::string pipeline_name = scan_name.substr(0, separator);
-  const std::string series = scan_name.substr(separator + 1);
+std::map<std::string, fs::path> list_archive_files(Client& client, const std::string& pipeline_name,
+                                                   std::string_view series_prefix) {
   const Result<PipelineState> state = PipelineStore(client, pipeline_name).read_state();
-  if (!state.ok() || state->archiver.directory.empty()) return not_found;
+  if (!state.ok() || state->archiver.directory.empty()) return {};
   // The groups are the scan's name, its number among equal names, and its version.
   static const std::regex kFileName(R"(([^.]+)(\.\d+)?(?:\.version-(\d{1,9}))?\.nxs)");
   std::map<std::string, std::map<uint64_t, fs::path>> versions_by_stem;
@@ -133,15 +129,24 @@ Result<fs::path> find_archive_file(Client& client, const std::string& scan_name)
        fs::directory_iterator(fs::path(state->archiver.directory) / pipeline_name, error)) {
     const std::string file_name = entry.path().filename();
     std::smatch match;
-    if (!file_name.starts_with(series) || !std::regex_match(file_name, match, kFileName) ||
-        (match.str(1) != series && !match.str(1).starts_with(series + "-")))
-      continue;
+    if (!file_name.starts_with(series_prefix) || !std::regex_match(file_name, match, kFileName)) continue;
     versions_by_stem[match.str(1) + match.str(2)][match[3].matched ? std::stoul(match.str(3)) : 1] =
         entry.path();
   }
+  std::map<std::string, fs::path> paths;
+  for (const auto& [stem, versions] : versions_by_stem) paths[stem] = versions.rbegin()->second;
+  return paths;
+}
+
+Result<fs::path> find_archive_file(Client& client, const std::string& scan_name) {
+  const size_t separator = scan_name.find('/');
+  const Status not_found(ErrorCode::kNotFound, scan_name + " has no archive file");
+  if (separator == std::string::npos || separator == 0) return not_found;
+  const std::string series = scan_name.substr(separator + 1);
   std::vector<std::string> paths;
-  paths.reserve(versions_by_stem.size());
-  for (const auto& [stem, versions] : versions_by_stem) paths.push_back(versions.rbegin()->second);
+  for (const auto& [stem, path] : list_archive_files(client, scan_name.substr(0, separator), series)) {
+    if (stem == series || stem[series.size()] == '-' || stem[series.size()] == '.') paths.push_back(path);
+  }
   if (paths.empty()) return not_found;
   if (paths.size() == 1) return fs::path(paths.front());
   return make_input_error("the archive has several scans named {}; give one of {}", scan_name,

@@ -3,14 +3,15 @@
 #include "ptycho/formats/files/file_io.h"
 #include "ptycho/formats/files/reader_process.h"
 #include "ptycho/formats/files/result_file.h"
+#include "ptycho/job/stored_scan.h"
 #include "utilities/exclusive_file.h"
 
 namespace lockstep::ptycho {
 namespace {
 
-std::filesystem::path make_result_path(const std::filesystem::path& directory, const ScanStatus& status,
+std::filesystem::path make_result_path(const std::filesystem::path& directory, const std::string& scan_name,
                                        uint32_t number) {
-  const std::string stem = status.name.substr(status.name.rfind('/') + 1);
+  const std::string stem = scan_name.substr(scan_name.rfind('/') + 1);
   return directory / (number == 1 ? stem + ".h5" : fmt::format("{}.{}.h5", stem, number));
 }
 
@@ -47,12 +48,14 @@ void remove_temporary_files(const ScanStatus& status) {
   }
 }
 
-Result<std::filesystem::path> rename_temporary_files(const ScanStatus& status) {
-  const auto [result_path, picture_path] = get_temporary_paths(status, status.version);
-  std::filesystem::path path = status.selected_result_file;
-  for (uint32_t number = 1;; path = make_result_path(path.parent_path(), status, number++)) {
+/// Tries `path` and then the scan's numbered names, and returns the first that is unused or `is_replaceable`.
+Result<std::filesystem::path> rename_result_files(
+    const std::filesystem::path& result_path, const std::filesystem::path& picture_path,
+    std::filesystem::path path, const std::string& scan_name,
+    const std::function<bool(const std::filesystem::path&)>& is_replaceable) {
+  for (uint32_t number = 1;; path = make_result_path(path.parent_path(), scan_name, number++)) {
     const bool replaces_file = is_used_path(path);
-    if (replaces_file && !is_own_file(path, status)) continue;
+    if (replaces_file && !is_replaceable(path)) continue;
     if ((replaces_file ? std::rename(result_path.c_str(), path.c_str())
                        : rename_exclusively(result_path.c_str(), path.c_str())) == 0)
       break;
@@ -62,6 +65,12 @@ Result<std::filesystem::path> rename_temporary_files(const ScanStatus& status) {
     return make_errno_error("cannot write " + get_picture_path(path).native());
   LOCKSTEP_RETURN_IF_ERROR(sync_parent_directory(path));
   return path;
+}
+
+Result<std::filesystem::path> rename_temporary_files(const ScanStatus& status) {
+  const auto [result_path, picture_path] = get_temporary_paths(status, status.version);
+  return rename_result_files(result_path, picture_path, status.selected_result_file, status.name,
+                             [&](const std::filesystem::path& path) { return is_own_file(path, status); });
 }
 
 std::filesystem::path get_directory(const ScanStatus& status) {
@@ -105,6 +114,22 @@ Result<std::string> write_files(const ScanStatus& status, const ScanResult& resu
 
 }  // namespace
 
+Result<std::filesystem::path> write_new_result_files(const std::filesystem::path& directory,
+                                                     const ScanResult& result, const std::string& command) {
+  const std::filesystem::path result_path = directory / (generate_unique_name(".lockstep") + ".tmp");
+  const std::filesystem::path picture_path = directory / (generate_unique_name(".lockstep") + ".tmp");
+  const auto write_and_rename = [&]() -> Result<std::filesystem::path> {
+    LOCKSTEP_RETURN_IF_ERROR(write_result_files(result_path, result, command, picture_path));
+    return rename_result_files(result_path, picture_path, make_result_path(directory, result.scan.source, 1),
+                               result.scan.source, [](const std::filesystem::path&) { return false; });
+  };
+  Result<std::filesystem::path> path = write_and_rename();
+  std::error_code error;
+  for (const auto& temporary_path : {result_path, picture_path})
+    std::filesystem::remove(temporary_path, error);
+  return path;
+}
+
 std::mutex& get_hdf5_mutex() {
   static std::mutex mutex;
   return mutex;
@@ -115,8 +140,8 @@ Result<std::string> ResultFiles::select_path(const std::filesystem::path& direct
   if (!status.result.file.empty()) return status.result.file;
   return watchdog_.run_function(directory, 0, [directory, status]() -> Result<std::string> {
     uint32_t number = 1;
-    while (is_used_path(make_result_path(directory, status, number))) ++number;
-    return make_result_path(directory, status, number).native();
+    while (is_used_path(make_result_path(directory, status.name, number))) ++number;
+    return make_result_path(directory, status.name, number).native();
   });
 }
 

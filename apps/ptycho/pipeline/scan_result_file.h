@@ -7,6 +7,10 @@
 
 namespace lockstep::ptycho {
 
+/// Writes the files under the first unused name of the scan `result.scan.source`, and returns that path.
+Result<std::filesystem::path> write_new_result_files(const std::filesystem::path& directory,
+                                                     const ScanResult& result, const std::string& command);
+
 /// Must be held by a thread of the controller while it is inside HDF5, which is not thread-safe.
 std::mutex& get_hdf5_mutex();
 
