@@ -72,6 +72,12 @@ std::string encode_schedule_record(const ScheduleSummary& schedule) {
   return record;
 }
 
+std::string encode_window_record(const WindowSummary& window, const Rectangle& used_area) {
+  std::string record;
+  FieldWriter(record).write_values(OutputRecordKind::kWindow, window, used_area);
+  return record;
+}
+
 std::string encode_warning_record(std::string_view warning) {
   std::string record;
   FieldWriter writer(record);

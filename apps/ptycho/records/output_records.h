@@ -14,11 +14,15 @@ enum class OutputRecordKind : uint8_t {
   kExcludedPixels = 5,
   kBeamCenter = 6,
   kModel = 7,
-  kSchedule = 8
+  kSchedule = 8,
+  kWindow = 9
 };
 
 /// The value of the object pixels that no patch contains.
 inline constexpr Complex kInitialObjectValue = 1;
+
+/// The rejection of a frame that arrived after its block had entered the live schedule's window.
+inline constexpr std::string_view kLateReason = "late";
 
 struct UsedFrame {
   uint64_t frame_index = 0;
@@ -49,6 +53,8 @@ std::string encode_excluded_pixels_record(const ExcludedPixels& pixels);
 std::string encode_beam_center_output_record(Position beam_center);
 std::string encode_model_record(const ModelSummary& model);
 std::string encode_schedule_record(const ScheduleSummary& schedule);
+/// The result is cropped to `used_area` of the object, whose shape was planned before the frames arrived.
+std::string encode_window_record(const WindowSummary& window, const Rectangle& used_area);
 /// Only rank 0 writes warnings, so that each appears once and their order is fixed.
 std::string encode_warning_record(std::string_view warning);
 

@@ -30,7 +30,25 @@ Status validate_schedule(const UpdateSchedule& schedule) {
                      kMaximumPendingProbeSumCount * *schedule.probe_interval - 1);
 }
 
+Status validate_window(const WindowOptions& window) {
+  if (window.schedule > ScheduleKind::kLive) {
+    return make_error(ErrorCode::kInvalidArgument, "schedule {} is unknown",
+                      static_cast<uint32_t>(window.schedule));
+  }
+  if (window.frame_count == 0) return {};
+  if (window.schedule != ScheduleKind::kLive)
+    return {ErrorCode::kInvalidArgument, "window_frames needs the schedule live"};
+  if (window.frame_count >= kMinimumWindowFrameCount && window.frame_count <= kMaximumWindowFrameCount)
+    return {};
+  return make_error(ErrorCode::kInvalidArgument, "window_frames {} is outside the range {} to {}",
+                    window.frame_count, kMinimumWindowFrameCount, kMaximumWindowFrameCount);
+}
+
 }  // namespace
+
+std::string get_schedule_kind_name(ScheduleKind kind) {
+  return kind == ScheduleKind::kLive ? "live" : "batch";
+}
 
 std::string get_update_mode_name(UpdateMode mode) {
   return mode == UpdateMode::kPipelined ? "pipelined" : "synchronous";
@@ -76,6 +94,7 @@ Status validate_solver_parameters(const SolverParameters& parameters) {
     return make_error(ErrorCode::kInvalidArgument, "normalized_defocus {} is not finite",
                       *parameters.normalized_defocus);
   }
+  LOCKSTEP_RETURN_IF_ERROR(validate_window(parameters.window));
   return validate_schedule(parameters.schedule);
 }
 
@@ -95,6 +114,8 @@ std::string encode_solver_parameters(const SolverParameters& parameters) {
   writer.write_values(uint8_t{parameters.momentum.has_value()}, schedule.mode, schedule.object_delay,
                       schedule.probe_interval.value_or(0), uint8_t{schedule.probe_delay.has_value()},
                       schedule.probe_delay.value_or(0));
+  const WindowOptions& window = parameters.window;
+  writer.write_values(window.schedule, window.frame_count, window.open_socket_count);
   return encoded;
 }
 
@@ -122,6 +143,8 @@ Result<SolverParameters> decode_solver_parameters(std::string_view encoded) {
   uint32_t probe_interval = 0;
   reader.read_values(has_momentum, schedule.mode, schedule.object_delay, probe_interval, has_probe_delay,
                      probe_delay);
+  WindowOptions& window = parameters.window;
+  reader.read_values(window.schedule, window.frame_count, window.open_socket_count);
   if (probe_interval != 0) schedule.probe_interval = probe_interval;
   if (has_momentum != 0) parameters.momentum = momentum;
   if (has_probe_delay != 0) schedule.probe_delay = probe_delay;

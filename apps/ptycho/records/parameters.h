@@ -79,6 +79,28 @@ struct AxisConvention {
   friend bool operator==(const AxisConvention&, const AxisConvention&) = default;
 };
 
+/// Which frames a round uses (docs/live-schedule.md).
+enum class ScheduleKind : uint8_t {
+  kBatch,  ///< All frames, so the rounds begin after the scan.
+  kLive,   ///< A sliding window of two blocks of consecutive frames.
+};
+
+/// Returns the value of the option --schedule.
+std::string get_schedule_kind_name(ScheduleKind kind);
+
+inline constexpr uint64_t kMinimumWindowFrameCount = 32;
+/// With more frames, a 32-bit sum would leave too few bits for each frame's term.
+inline constexpr uint64_t kMaximumWindowFrameCount = uint64_t{1} << 22;
+
+struct WindowOptions {
+  ScheduleKind schedule = ScheduleKind::kBatch;
+  uint64_t frame_count = 0;  ///< Of both blocks. 0 selects it from the positions and the probe.
+  /// Set by the job: the sockets that are still writing the frames, or 0 if the input is complete.
+  uint32_t open_socket_count = 0;
+
+  friend bool operator==(const WindowOptions&, const WindowOptions&) = default;
+};
+
 struct SolverParameters {
   uint32_t round_count = 300;
   uint32_t checkpoint_interval = 10;  ///< In rounds; 0 disables checkpoints.
@@ -97,6 +119,7 @@ struct SolverParameters {
   ScreeningOptions screening;
   AxisConvention axis_convention;
   UpdateSchedule schedule;
+  WindowOptions window;
 
   friend bool operator==(const SolverParameters&, const SolverParameters&) = default;
 };

@@ -41,6 +41,9 @@ class ResultAssembler {
       case OutputRecordKind::kSchedule:
         reader.read_values(result_.schedule.emplace());
         return reader.get_status(kRecordName);
+      case OutputRecordKind::kWindow:
+        reader.read_values(result_.window.emplace(), used_area_.emplace());
+        return reader.get_status(kRecordName);
       case OutputRecordKind::kWarning:
         reader.read_array(result_.warnings.emplace_back());
         return reader.get_status(kRecordName);
@@ -54,7 +57,15 @@ class ResultAssembler {
       return make_error(ErrorCode::kInvalidArgument, "the solver's output lacks the probe, object or frames");
     }
     std::ranges::sort(frames_.used_frames, {}, &UsedFrame::frame_index);
-    std::ranges::sort(frames_.rejected_frames);
+    std::ranges::sort(frames_.rejected_frames, {}, [](const RejectedFrame& frame) {
+      // A late copy of a rejected frame is a duplicate.
+      return std::tuple(frame.frame_index, frame.reason == kLateReason, std::string_view(frame.reason));
+    });
+    // Each block of the live schedule has its own list.
+    std::vector<uint32_t>& defective_indices = result_.excluded_pixels.defective_indices;
+    std::ranges::sort(defective_indices);
+    defective_indices.erase(std::ranges::unique(defective_indices).begin(), defective_indices.end());
+    if (used_area_) LOCKSTEP_RETURN_IF_ERROR(crop_object(*used_area_));
     std::ranges::sort(result_.excluded_pixels.outliers);
     uint64_t last_index = frames_.used_frames.back().frame_index;
     if (!frames_.rejected_frames.empty()) {
@@ -152,6 +163,30 @@ class ResultAssembler {
     return validate_solver_parameters({.position_mode = model.position_mode});
   }
 
+  Status crop_object(const Rectangle& area) {
+    ComplexImage& object = result_.object;
+    const Rectangle bounds{0, 0, object.height, object.width};
+    if (area == bounds) return {};
+    if (area.is_empty() || bounds.intersect(area) != area) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the used {} x {} pixels at ({}, {}) do not fit the {} x {} object", area.row_count,
+                        area.column_count, area.row, area.column, object.height, object.width);
+    }
+    for (int64_t row = 0; row < area.row_count; ++row) {
+      std::memmove(&object.values[row * area.column_count],
+                   &object.values[(area.row + row) * object.width + area.column],
+                   area.column_count * sizeof(Complex));
+    }
+    object.height = static_cast<uint32_t>(area.row_count);
+    object.width = static_cast<uint32_t>(area.column_count);
+    object.values.resize(area.row_count * area.column_count);
+    const Position offset{static_cast<double>(area.row), static_cast<double>(area.column)};
+    result_.origin = {result_.origin.row + offset.row, result_.origin.column + offset.column};
+    for (UsedFrame& frame : frames_.used_frames)
+      frame.position = {frame.position.row - offset.row, frame.position.column - offset.column};
+    return {};
+  }
+
   Status account_for_frames(uint64_t expected_count) {
     FrameAccounting& accounting = result_.frame_accounting;
     accounting = {.expected_count = expected_count,
@@ -183,6 +218,7 @@ class ResultAssembler {
 
   SolverResult result_;
   FrameList frames_;
+  std::optional<Rectangle> used_area_;
 };
 
 }  // namespace

@@ -68,6 +68,14 @@ struct ScheduleSummary {
   friend bool operator==(const ScheduleSummary&, const ScheduleSummary&) = default;
 };
 
+/// The sliding window of a result of the live schedule.
+struct WindowSummary {
+  uint64_t frame_count = 0;   ///< The value of --window-frames that gives the same bits again.
+  uint64_t update_count = 0;  ///< The least number of rounds that used a frame.
+
+  friend bool operator==(const WindowSummary&, const WindowSummary&) = default;
+};
+
 struct SolverResult {
   ComplexImage object;
   Probe probe;
@@ -84,6 +92,7 @@ struct SolverResult {
   std::vector<std::string> warnings;
   std::optional<ModelSummary> model;
   std::optional<ScheduleSummary> schedule;  ///< Empty for a user's solver.
+  std::optional<WindowSummary> window;      ///< Empty for the batch schedule.
 };
 
 /// Reads all output records of the solver stage. Frames below `expected_frame_count` without a record are

@@ -48,6 +48,14 @@ struct KnownLayout {
   std::vector<uint32_t> joining_nodes;         ///< They start the rounds late, as followers.
 };
 
+/// What the retired frames of the live schedule contribute to one array: `weights` to its preconditioner, and
+/// offsets - stiffness * weights * values to its gradient. Empty in the batch schedule.
+template <typename Value>
+struct RetiredPrior {
+  std::span<Value> offsets;  ///< In the layout of the array.
+  std::span<float> weights;  ///< In the layout of its step sizes.
+};
+
 struct NodeState {
   SolverParameters parameters;
   UpdateRule rule;
@@ -92,6 +100,9 @@ struct NodeState {
   std::span<int64_t> error_sums;    ///< Over all nodes, as far as they are known.
   std::span<double> error_history;  ///< After the last round.
   SharedBuffer buffer;
+
+  RetiredPrior<float> object_prior;
+  RetiredPrior<ComplexBlock> probe_prior;
 
   bool is_dense() const { return parameters.allreduce_mode == AllreduceMode::kDense; }
   /// A dense sum takes each node's terms only once.

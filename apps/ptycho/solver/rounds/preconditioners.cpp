@@ -19,17 +19,37 @@ int32_t interpolate_terms(int32_t term, int32_t previous_term, int32_t shift) {
   return kShiftUnit * term + shift * (previous_term - term);
 }
 
-float compute_step_size(const StepGains& gains, int32_t weight, const WeightScales& scales) {
+/// `weight` includes `scales.scale`.
+float compute_step_size(const StepGains& gains, float weight, const WeightScales& scales) {
   return gains.step_size * scales.scale /
-         ((1 - kRegularization) * static_cast<float>(weight) +
+         ((1 - kRegularization) * weight +
           kRegularization * std::max(scales.maximum_weight * scales.scale, 1.0f));
 }
+
+/// Returns the weights of `object_prior` in row `row` of `patch`, or null without a prior.
+const float* get_prior_weights(const NodeState& state, const Rectangle& patch, int64_t row) {
+  if (state.object_prior.weights.empty()) return nullptr;
+  return &state.object_prior
+              .weights[state.get_object_step_sizes(patch, row) - state.object_step_sizes.data()];
+}
+
+[[gnu::always_inline]] inline void add_prior_terms(int32_t* __restrict sums, const float* offsets,
+                                                   const float* weights, const float* values, float stiffness,
+                                                   float scale, size_t count) {
+  constexpr float kMaximumSum = 0x1.fp30f;
+  for (size_t index = 0; index < count; ++index) {
+    const float sum = static_cast<float>(sums[index]) +
+                      scale * (offsets[index] - stiffness * weights[index] * values[index]);
+    sums[index] =
+        static_cast<int32_t>(std::min(kMaximumSum, std::max(-kMaximumSum, sum + std::copysign(0.5f, sum))));
+  }
+}
+
+}  // namespace
 
 Quantization get_probe_weight_quantization(const NodeState& state) {
   return make_quantization(kMaximumObjectIntensity, state.frames.scan.frame_count);
 }
-
-}  // namespace
 
 LOCKSTEP_VECTOR_CLONES void accumulate_object_weights(const NodeState& state, WeightVersion version,
                                                       std::span<const uint32_t> frame_indices,
@@ -76,22 +96,29 @@ LOCKSTEP_VECTOR_CLONES void accumulate_object_weights(const NodeState& state, We
 
 LOCKSTEP_VECTOR_CLONES void measure_patch_weight(const NodeState& state, size_t patch_index, float scale) {
   const Rectangle patch = state.region.patches[patch_index];
-  int32_t maximum = 0;
+  float maximum = 0;
   for (int64_t row = 0; row < patch.row_count; ++row) {
     const int32_t* weights = state.region.get_view(state.object_weights, patch).get_real_row(row);
-    for (int64_t column = 0; column < patch.column_count; ++column)
-      maximum = std::max(maximum, weights[column]);
+    if (const float* prior_weights = get_prior_weights(state, patch, row)) {
+      for (int64_t column = 0; column < patch.column_count; ++column)
+        maximum = std::max(maximum, static_cast<float>(weights[column]) + scale * prior_weights[column]);
+    } else {
+      maximum =
+          std::max(maximum, static_cast<float>(std::ranges::max(std::span(weights, patch.column_count))));
+    }
   }
-  state.patch_weights[patch_index] = static_cast<float>(maximum) / scale;
+  state.patch_weights[patch_index] = maximum / scale;
 }
 
 void convert_object_weights(const NodeState& state, const Rectangle& patch, const WeightScales& scales) {
   for (int64_t row = 0; row < patch.row_count; ++row) {
     int32_t* __restrict weights = state.region.get_view(state.object_weights, patch).get_real_row(row);
     float* __restrict step_sizes = state.get_object_step_sizes(patch, row);
+    const float* prior_weights = get_prior_weights(state, patch, row);
     for (int64_t column = 0; column < patch.column_count; ++column) {
-      step_sizes[column] =
-          compute_step_size(state.rule.object_gains, std::exchange(weights[column], 0), scales);
+      const float weight = static_cast<float>(std::exchange(weights[column], 0)) +
+                           (prior_weights != nullptr ? scales.scale * prior_weights[column] : 0);
+      step_sizes[column] = compute_step_size(state.rule.object_gains, weight, scales);
     }
   }
 }
@@ -123,12 +150,43 @@ void convert_probe_weights(const NodeState& state, std::span<const int32_t> weig
   const FrameShape shape = state.frames.scan.frame_shape;
   const ProbeLayout layout = state.get_probe_layout();
   const float scale = get_probe_weight_quantization(state).scale;
-  const WeightScales scales{scale, static_cast<float>(std::ranges::max(weights)) / scale};
+  std::vector<float> totals(state.probe_step_sizes.size());
+  std::ranges::transform(state.probe_prior.weights, totals.begin(),
+                         [&](float weight) { return scale * weight; });
+  for (size_t row = 0; row < shape.height; ++row) {
+    for (size_t column = 0; column < shape.width; ++column)
+      totals[layout.get_pixel_index(row, column)] += static_cast<float>(weights[row * shape.width + column]);
+  }
+  const WeightScales scales{scale, std::ranges::max(totals) / scale};
   for (size_t row = 0; row < shape.height; ++row) {
     for (size_t column = 0; column < shape.width; ++column) {
-      state.probe_step_sizes[layout.get_pixel_index(row, column)] =
-          compute_step_size(state.rule.probe_gains, weights[row * shape.width + column], scales);
+      const size_t index = layout.get_pixel_index(row, column);
+      state.probe_step_sizes[index] = compute_step_size(state.rule.probe_gains, totals[index], scales);
     }
+  }
+}
+
+LOCKSTEP_VECTOR_CLONES void add_object_prior_gradient(const NodeState& state, const Rectangle& patch,
+                                                      std::span<int32_t> sums, float scale) {
+  if (state.object_prior.weights.empty()) return;
+  const size_t first_index = state.region.get_view(state.object, patch).data - state.object.data();
+  for (int64_t row = 0; row < 2 * patch.row_count; ++row) {
+    const size_t index = first_index + row * state.region.stride;
+    add_prior_terms(&sums[index], &state.object_prior.offsets[index],
+                    get_prior_weights(state, patch, row / 2), &state.object[index], kObjectPriorStiffness,
+                    scale, patch.column_count);
+  }
+}
+
+void add_probe_prior_gradient(const NodeState& state, std::span<SumBlock> sums, float scale) {
+  const RetiredPrior<ComplexBlock>& prior = state.probe_prior;
+  const size_t block_count = state.get_probe_layout().get_block_count();
+  for (size_t block = 0; block < prior.offsets.size(); ++block) {
+    const float* weights = &prior.weights[block % block_count * kBlockSize];
+    add_prior_terms(sums[block].real, prior.offsets[block].real, weights, state.probe[block].real,
+                    kProbePriorStiffness, scale, kBlockSize);
+    add_prior_terms(sums[block].imaginary, prior.offsets[block].imaginary, weights,
+                    state.probe[block].imaginary, kProbePriorStiffness, scale, kBlockSize);
   }
 }
 

@@ -27,7 +27,21 @@ void convert_object_weights(const NodeState& state, const Rectangle& patch, cons
 void accumulate_probe_weights(const NodeState& state, std::span<const uint32_t> frame_indices,
                               std::span<int32_t> weights, size_t part_index, size_t part_count);
 
+/// Of the terms of accumulate_probe_weights.
+Quantization get_probe_weight_quantization(const NodeState& state);
+
 /// Converts the summed `weights` to `probe_step_sizes`.
 void convert_probe_weights(const NodeState& state, std::span<const int32_t> weights);
+
+/// The curvature of a RetiredPrior, relative to its weights. See journal/decisions/live-schedule.md.
+inline constexpr float kObjectPriorStiffness = 0.05f;
+inline constexpr float kProbePriorStiffness = 0.5f;
+
+/// Adds the gradient of `object_prior`, if there is one, to the complete `sums` within `patch`. `scale` is
+/// their Quantization::scale.
+void add_object_prior_gradient(const NodeState& state, const Rectangle& patch, std::span<int32_t> sums,
+                               float scale);
+/// The same for `probe_prior`.
+void add_probe_prior_gradient(const NodeState& state, std::span<SumBlock> sums, float scale);
 
 }  // namespace lockstep::ptycho

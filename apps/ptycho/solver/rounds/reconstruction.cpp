@@ -255,6 +255,7 @@ void Reconstruction::apply_probe_sums(uint32_t round) {
   statistics_.add_frame_times(*communicator_, sums.get_node_times());
   run_->sums.get_queue().apply_reports(sums.get_speed_reports());
   if (header.has_weights) convert_probe_weights(*state_, sums.get_weights());
+  add_probe_prior_gradient(*state_, sums.get_gradient(), header.scale);
   update_probe(*state_, sums.get_gradient(), header.scale);
   views_.mark_probe_changed();
   std::ranges::fill(sums.get_values(header.has_weights), 0);

@@ -48,7 +48,8 @@ uint32_t select_probe_interval(const SolverParameters& parameters, const ScanMod
   return std::min(parameters.round_count / kMinimumExtendedProbeStepCount, maximum);
 }
 
-/// Returns the user's schedule with a probe_interval.
+}  // namespace
+
 UpdateSchedule complete_schedule(const SolverParameters& parameters, const ScanModel& model) {
   UpdateSchedule schedule = parameters.schedule;
   if (schedule.probe_interval) return schedule;
@@ -58,8 +59,6 @@ UpdateSchedule complete_schedule(const SolverParameters& parameters, const ScanM
     return {.mode = UpdateMode::kSynchronous, .probe_interval = 1};
   return schedule;
 }
-
-}  // namespace
 
 UpdateRule make_update_rule(const SolverParameters& parameters, const ScanModel& model) {
   const UpdateSchedule schedule = complete_schedule(parameters, model);

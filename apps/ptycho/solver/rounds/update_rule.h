@@ -36,6 +36,8 @@ struct UpdateRule {
   uint32_t first_shifting_round = UINT32_MAX;
   /// In earlier rounds the object lacks a part of its absorption, which the exposures would replace.
   uint32_t first_exposure_round = 30;
+  /// Whether the object's state is rounded for compact checkpoints.
+  bool rounds_state = true;
   StepGains object_gains;
   StepGains probe_gains;
 
@@ -60,13 +62,16 @@ struct UpdateRule {
 
   /// Returns whether the object and its velocity are rounded at the end of `round`.
   bool rounds_object(uint32_t round) const {
-    return (round + 1) % kRoundingInterval == 0 && round + 1 < round_count;
+    return rounds_state && (round + 1) % kRoundingInterval == 0 && round + 1 < round_count;
   }
   /// Returns whether the object's sum of `round` is rounded, because it is pending when the object is.
   bool rounds_object_sum(uint32_t round) const {
-    return round % kRoundingInterval + object_delay >= kRoundingInterval;
+    return rounds_state && round % kRoundingInterval + object_delay >= kRoundingInterval;
   }
 };
+
+/// Returns the user's schedule with a probe_interval, so that it no longer depends on the round count.
+UpdateSchedule complete_schedule(const SolverParameters& parameters, const ScanModel& model);
 
 UpdateRule make_update_rule(const SolverParameters& parameters, const ScanModel& model);
 

@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "ptycho/solver/rounds/preconditioners.h"
 #include "ptycho/solver/rounds/short_float.h"
 #include "utilities/vector_clones.h"
 
@@ -148,6 +149,7 @@ LOCKSTEP_VECTOR_CLONES void update_object_patch(const NodeState& state, const Re
   const size_t first_index = state.region.get_view(state.object, patch).data - state.object.data();
   const UpdateRule& rule = state.rule;
   const std::span<int32_t> object_sums = state.get_object_sums(round);
+  add_object_prior_gradient(state, patch, object_sums, scale);
   for (int64_t row = 0; row < 2 * patch.row_count; ++row) {
     const size_t index = first_index + row * state.region.stride;
     const float* step_sizes = state.get_object_step_sizes(patch, row / 2);
