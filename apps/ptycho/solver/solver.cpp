@@ -1,8 +1,6 @@
 #include "ptycho/solver/solver.h"
 
-#include "ptycho/solver/model/exposure_check.h"
-#include "ptycho/solver/model/model_selection.h"
-#include "ptycho/solver/model/propagation.h"
+#include "ptycho/solver/model/model_review.h"
 #include "ptycho/solver/model/starting_point.h"
 #include "ptycho/solver/node_cores.h"
 #include "ptycho/solver/recovery/scan_recovery.h"
@@ -48,26 +46,6 @@ Result<SolverInput> load_input(Gang& gang, const SolverParameters& parameters) {
   return input;
 }
 
-/// Adds the results of the trials that `fit` and the given probe call for to `model`.
-Result<ProbeChoice> review_model(Gang& gang, const SolverInput& input, const Probe& final_probe,
-                                 const FitQuality& fit, ScanModel& model) {
-  const bool needs_validation = !model.validation && fit.needs_validation(input.parameters.round_count);
-  if (!needs_validation && !input.given.resembles_twin) return ProbeChoice::kGiven;
-  LOCKSTEP_ASSIGN_OR_RETURN(const TrialSample sample,
-                            select_trial_sample(gang.communicator(), input.frames, input.statistics));
-  if (!sample.supports_trials()) return ProbeChoice::kGiven;
-  if (input.given.resembles_twin) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const ObjectFocus focus,
-                              measure_object_focus(gang, sample, model, final_probe));
-    model.absorption_correlation = focus.absorption_correlation;
-  }
-  Result<ProbeChoice> choice = ProbeChoice::kGiven;
-  if (needs_validation)
-    choice = validate_model(gang, sample, input.parameters, input.given.probe, final_probe, fit, model);
-  gang.end_phase("validation trials");
-  return choice;
-}
-
 /// Runs the rounds and writes the output. If they had the wrong axes, scale or curvature, it returns a new
 /// start instead.
 Result<std::optional<StartingPoint>> reconstruct_scan(Gang& gang, SolverInput& input, StartingPoint start,
@@ -89,31 +67,17 @@ Result<std::optional<StartingPoint>> reconstruct_scan(Gang& gang, SolverInput& i
     LOCKSTEP_RETURN_IF_ERROR(retain_scan(gang, input, input.statistics, state));
 
   LOCKSTEP_RETURN_IF_ERROR(run_rounds(gang, state, reconstruction, timer));
-  const Probe final_probe =
-      gang.rank() == 0 ? convert_to_probe(state.probe, input.frames.scan.frame_shape) : Probe();
-  LOCKSTEP_ASSIGN_OR_RETURN(const bool is_curvature_reversed,
-                            detect_reversed_curvature(gang, input.given.probe, final_probe));
-  FitQuality fit{reconstruction.get_final_error(),
-                 input.statistics.error_scale,
-                 compute_coverage(input.frames.scan, compute_beam_area(state.probe_intensity)),
-                 input.given.coverage,
-                 is_curvature_reversed,
-                 state.scalars->latest_error};
-  if (reconstruction.has_detached_nodes())
-    LOCKSTEP_RETURN_IF_ERROR(gang.communicator().broadcast(std::as_writable_bytes(std::span(&fit, 1)), 0));
-  LOCKSTEP_ASSIGN_OR_RETURN(fit.exposures, summarize_exposures(gang.communicator(), state,
-                                                               reconstruction.get_result_frames(), fit));
-  ScanModel model = state.model;
-  LOCKSTEP_ASSIGN_OR_RETURN(const ProbeChoice probe_choice,
-                            review_model(gang, input, final_probe, fit, model));
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      ModelReview review,
+      review_reconstruction(gang, {input.parameters, input.frames, input.statistics, input.given}, state,
+                            reconstruction));
   timer.end_phase("setup");
-  const bool uses_twin = probe_choice == ProbeChoice::kTwin;
-  if (uses_twin || model.placement != state.model.placement) {
-    model.discarded_round_count = input.parameters.round_count;
-    return std::optional(
-        StartingPoint{model, uses_twin ? make_twin_probe(input.given.probe) : input.given.probe});
+  if (review.restart) {
+    review.restart->model.discarded_round_count = input.parameters.round_count;
+    return std::move(review.restart);
   }
-  LOCKSTEP_RETURN_IF_ERROR(write_solver_output(gang, state, reconstruction, model, fit, timer.get_seconds()));
+  LOCKSTEP_RETURN_IF_ERROR(
+      write_solver_output(gang, state, reconstruction, review.model, review.fit, timer.get_seconds()));
   gang.end_phase("output");
   return std::optional<StartingPoint>();
 }

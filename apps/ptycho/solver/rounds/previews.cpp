@@ -54,9 +54,10 @@ Status publish_preview_images(Gang& gang, const ComplexImage& object, const Prob
   return publish_image(gang, "probe", probe.shape, probe.values, get_amplitude);
 }
 
-PreviewPublisher::PreviewPublisher(Gang& gang, const NodeState& state, Reconstruction& reconstruction)
-    : gang_(&gang), reconstruction_(&reconstruction), state_(&state) {
-  const auto [height, width] = state.frames.scan.object_shape;
+PreviewPublisher::PreviewPublisher(Gang& gang, const NodeState& state, Reconstruction& reconstruction,
+                                   ScanPreview* scan)
+    : gang_(&gang), reconstruction_(&reconstruction), state_(&state), scan_(scan) {
+  const auto [height, width] = scan != nullptr ? scan->object_shape : state.frames.scan.object_shape;
   step_ = compute_preview_step({height, width});
   shape_ = {static_cast<uint32_t>(divide_rounding_up(height, step_)),
             static_cast<uint32_t>(divide_rounding_up(width, step_))};
@@ -80,11 +81,15 @@ Status PreviewPublisher::publish_pending_previews() {
 void PreviewPublisher::sample_stored_patches() {
   const std::span<float> object = reconstruction_->get_object();
   samples_.assign(2 * shape_.pixel_count(), 0);
-  for (const Rectangle& patch : reconstruction_->list_stored_patches()) {
+  const Rectangle window = scan_ != nullptr ? scan_->window_area : Rectangle();
+  for (Rectangle patch : reconstruction_->list_stored_patches()) {
+    patch.row += window.row;
+    patch.column += window.column;
     for (int64_t row = divide_rounding_up(patch.row, step_); row * step_ < patch.end_row(); ++row) {
       for (int64_t column = divide_rounding_up(patch.column, step_); column * step_ < patch.end_column();
            ++column) {
-        const PlanarView<float> pixel = state_->region.get_view(object, {row * step_, column * step_});
+        const PlanarView<float> pixel =
+            state_->region.get_view(object, {row * step_ - window.row, column * step_ - window.column});
         const size_t index = 2 * (row * shape_.width + column);
         samples_[index] = quantize_term(*pixel.get_real_row(0), kSampleQuantization);
         samples_[index + 1] = quantize_term(*pixel.get_imaginary_row(0), kSampleQuantization);
@@ -98,6 +103,13 @@ Status PreviewPublisher::publish_images() const {
   for (size_t index = 0; index < object.values.size(); ++index) {
     object.values[index] = {static_cast<float>(samples_[2 * index]),
                             static_cast<float>(samples_[2 * index + 1])};
+  }
+  if (scan_ != nullptr) {
+    scan_->samples.resize(object.values.size());
+    for (size_t index = 0; index < object.values.size(); ++index) {
+      if (object.values[index] != Complex()) scan_->samples[index] = object.values[index];
+    }
+    object.values = scan_->samples;
   }
   const Probe first_mode = convert_to_probe(state_->probe.first(state_->get_probe_layout().get_block_count()),
                                             state_->frames.scan.frame_shape);

@@ -1,7 +1,6 @@
 #include "ptycho/solver/rounds/round_driver.h"
 
 #include "ptycho/solver/rounds/checkpoints.h"
-#include "ptycho/solver/rounds/previews.h"
 
 namespace lockstep::ptycho {
 namespace {
@@ -13,24 +12,28 @@ constexpr uint32_t kPreviewDelay = 12;
 constexpr int kStallTimeoutFactor = 20;
 constexpr Duration kMinimumStallTimeout = std::chrono::seconds(5);
 
-void report_progress(Gang& gang, const NodeState& state, const Reconstruction& reconstruction, double error) {
+void report_progress(Gang& gang, const NodeState& state, const Reconstruction& reconstruction, double error,
+                     const ScanReporting& reporting) {
   const RoundStatistics& statistics = reconstruction.get_statistics();
-  gang.report_progress({.completed_count = reconstruction.get_round(),
-                        .total_count = state.parameters.round_count,
-                        .metrics = {{"error", error},
-                                    {"slowest_rank", statistics.slowest_rank},
-                                    {"computing_rank_count", statistics.computing_rank_count},
-                                    {"handed_off_frame_count", statistics.handed_off_frame_count},
-                                    {"detached_node_count",
-                                     std::ranges::count(reconstruction.get_roles(), NodeRole::kDetached)},
-                                    {"follower_round_count", statistics.follower_round_count},
-                                    {"used_frame_count", state.frames.scan.frame_count},
-                                    {"rejected_frame_count", state.frames.scan.rejection_count},
-                                    {"duplicate_frame_count", state.frames.scan.duplicate_count}}});
+  Progress progress{.completed_count = reconstruction.get_round(),
+                    .total_count = state.parameters.round_count,
+                    .metrics = {{"error", error},
+                                {"slowest_rank", statistics.slowest_rank},
+                                {"computing_rank_count", statistics.computing_rank_count},
+                                {"handed_off_frame_count", statistics.handed_off_frame_count},
+                                {"detached_node_count",
+                                 std::ranges::count(reconstruction.get_roles(), NodeRole::kDetached)},
+                                {"follower_round_count", statistics.follower_round_count},
+                                {"used_frame_count", state.frames.scan.frame_count},
+                                {"rejected_frame_count", state.frames.scan.rejection_count},
+                                {"duplicate_frame_count", state.frames.scan.duplicate_count}}};
+  if (reporting.edit_progress) reporting.edit_progress(progress);
+  gang.report_progress(progress);
 }
 
 Status run_team_rounds(Gang& gang, const NodeState& state, Reconstruction& reconstruction,
-                       PreviewPublisher& previews, CheckpointSaver& checkpoints, PhaseTimer& timer) {
+                       PreviewPublisher& previews, CheckpointSaver& checkpoints, PhaseTimer& timer,
+                       const ScanReporting& reporting) {
   timer.end_phase("setup");
   gang.end_phase("setup");
   const uint32_t round_count = state.parameters.round_count;
@@ -43,7 +46,7 @@ Status run_team_rounds(Gang& gang, const NodeState& state, Reconstruction& recon
     reconstruction.start_gradients();
     // A round's error is known when its probe gradient has been applied.
     if (gang.rank() == 0 && state.scalars->latest_error)
-      report_progress(gang, state, reconstruction, *state.scalars->latest_error);
+      report_progress(gang, state, reconstruction, *state.scalars->latest_error, reporting);
     timer.end_phase("compute");
     LOCKSTEP_RETURN_IF_ERROR(checkpoints.advance_checkpoints());
     timer.end_phase("checkpoint");
@@ -60,18 +63,21 @@ Status run_team_rounds(Gang& gang, const NodeState& state, Reconstruction& recon
   LOCKSTEP_RETURN_IF_ERROR(previews.update_previews());
   LOCKSTEP_RETURN_IF_ERROR(reconstruction.finish_rounds());
   LOCKSTEP_RETURN_IF_ERROR(previews.publish_pending_previews());
-  if (gang.rank() == 0) report_progress(gang, state, reconstruction, reconstruction.get_final_error());
+  if (gang.rank() == 0)
+    report_progress(gang, state, reconstruction, reconstruction.get_final_error(), reporting);
   return {};
 }
 
 }  // namespace
 
-Status run_rounds(Gang& gang, const NodeState& state, Reconstruction& reconstruction, PhaseTimer& timer) {
+Status run_rounds(Gang& gang, const NodeState& state, Reconstruction& reconstruction, PhaseTimer& timer,
+                  const ScanReporting& reporting) {
   LOCKSTEP_RETURN_IF_ERROR(reconstruction.run_on_team([&]() -> Status {
-    PreviewPublisher previews(gang, state, reconstruction);
+    PreviewPublisher previews(gang, state, reconstruction, reporting.preview);
     LOCKSTEP_ASSIGN_OR_RETURN(CheckpointSaver checkpoints,
                               CheckpointSaver::create(gang, state, reconstruction));
-    const Status status = run_team_rounds(gang, state, reconstruction, previews, checkpoints, timer);
+    const Status status =
+        run_team_rounds(gang, state, reconstruction, previews, checkpoints, timer, reporting);
     if (status.code() != ErrorCode::kCancelled || !reconstruction.is_detached()) return status;
     gang.communicator().set_stall_timeout({});
     LOCKSTEP_RETURN_IF_ERROR(reconstruction.leave_rounds());

@@ -1,7 +1,7 @@
 // Runs the rounds of a reconstruction with its checkpoints, previews and progress reports.
 #pragma once
 
-#include "ptycho/solver/rounds/reconstruction.h"
+#include "ptycho/solver/rounds/previews.h"
 
 namespace lockstep::ptycho {
 
@@ -29,7 +29,14 @@ class PhaseTimer {
   std::map<std::string, double> seconds_{{"checkpoint", 0}};
 };
 
+/// Lets the rounds of one window of the live schedule report on the whole scan.
+struct ScanReporting {
+  ScanPreview* preview = nullptr;
+  std::function<void(Progress&)> edit_progress;
+};
+
 /// Collective. Runs the remaining rounds of a `reconstruction` that has been started or resumed.
-Status run_rounds(Gang& gang, const NodeState& state, Reconstruction& reconstruction, PhaseTimer& timer);
+Status run_rounds(Gang& gang, const NodeState& state, Reconstruction& reconstruction, PhaseTimer& timer,
+                  const ScanReporting& reporting = {});
 
 }  // namespace lockstep::ptycho
