@@ -57,10 +57,9 @@ Result<std::optional<StartingPoint>> reconstruct_scan(Gang& gang, SolverInput& i
                             Reconstruction::create(gang.communicator(), state));
   // Only rank 0 adds modes, because the math library may round differently on another CPU.
   const bool has_all_modes = input.given.mode_count >= state.model.mode_count;
-  LOCKSTEP_RETURN_IF_ERROR(
-      start.shared_state
-          ? restore_checkpoint(gang, state, *std::exchange(start.shared_state, {}), reconstruction)
-          : reconstruction.start_from_probe(std::move(start.probe), has_all_modes));
+  LOCKSTEP_RETURN_IF_ERROR(start.shared_state
+                               ? restore_checkpoint(gang, state, reconstruction)
+                               : reconstruction.start_from_probe(std::move(start.probe), has_all_modes));
   bind_to_node_core(gang.communicator());
   LOCKSTEP_RETURN_IF_ERROR(input.wait_for_statistics());
   if (!std::exchange(input.is_retained, true) && input.parameters.checkpoint_interval > 0)

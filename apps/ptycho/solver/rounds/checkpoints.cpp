@@ -9,67 +9,132 @@ namespace {
 constexpr uint32_t kPendingCheckpointCount = 4;
 /// The rounds that the sum of the errors overlaps, after those of the object's delay.
 constexpr uint32_t kErrorSumDelay = 2;
+/// In values of 32 bits. The array of a ReplicatedSnapshot is one tile wide.
+constexpr int64_t kSnapshotTileSide = 128;
+
+enum ArrayIndex : uint8_t { kObjectArray, kReplicatedArray, kCorrectionArray };
+
+/// Begins the shared state. Any CheckpointCorrections::Writer follows.
+struct CheckpointHeader {
+  ScanModel model;          ///< It comes first, because it determines the layout of the rest.
+  bool is_compact = false;  ///< Of the CheckpointArray.
+};
 
 /// Returns the first round whose sums with `delay` are pending at the start of `round`.
 uint32_t get_first_pending_round(uint32_t round, uint32_t delay) { return round - std::min(round, delay); }
 
-void restore_shared_state(const NodeState& state, const SharedSnapshot& shared, uint32_t round) {
-  std::ranges::copy(shared.replicated_state, state.replicated_buffer.bytes().begin());
+/// Runs on each node's first rank. One node reads the snapshot, and the others add zeros to it.
+Status restore_replicated_state(Gang& gang, const NodeState& state, Reconstruction& reconstruction) {
+  const TimelineSpan span(gang.communicator(), "restore probe");
+  LOCKSTEP_ASSIGN_OR_RETURN(const ReplicatedSnapshot snapshot,
+                            ReplicatedSnapshot::create(gang.communicator(), state));
+  const std::span<const NodeRole> roles = reconstruction.get_roles();
+  if (std::ranges::find_if(roles, adds_terms) - roles.begin() == gang.communicator().node_index())
+    LOCKSTEP_RETURN_IF_ERROR(
+        gang.restore_array(kReplicatedArray, snapshot.describe_array(/*is_stored=*/true).patches));
+  LOCKSTEP_RETURN_IF_ERROR(reconstruction.sum_restored_values(snapshot.buffer.as_span<int32_t>()));
+  if (reconstruction.is_detached()) return {};
+
+  std::ranges::copy(snapshot.replicated_state, state.replicated_buffer.bytes().begin());
+  const uint32_t round = reconstruction.get_round();
   for (uint32_t pending = get_first_pending_round(round, state.rule.probe_delay); pending < round;
        ++pending) {
     if (!state.rule.is_probe_round(pending)) continue;
-    shared.probe_sums[state.rule.get_probe_slot(pending)].copy_sums(state.get_probe_sums(pending));
+    snapshot.probe_sums[state.rule.get_probe_slot(pending)].copy_sums(state.get_probe_sums(pending));
   }
-  std::ranges::copy(shared.errors, state.error_sums.begin());
+  std::ranges::copy(snapshot.errors, state.error_sums.begin());
+  return {};
+}
+
+/// Runs on one rank of each node.
+Status restore_node_state(Gang& gang, const NodeState& state, uint32_t round) {
+  const TimelineSpan span(gang.communicator(), "restore object");
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::string shared_state, gang.restore_shared_state());
+  CheckpointHeader header;
+  std::vector<CheckpointCorrections::Writer> writers;
+  if (shared_state.size() < sizeof(header))
+    return make_error(ErrorCode::kDataLoss, "the checkpoint's shared state has only {} bytes",
+                      shared_state.size());
+  std::memcpy(&header, shared_state.data(), sizeof(header));
+  writers.resize((shared_state.size() - sizeof(header)) / sizeof(writers[0]));
+  const MutableByteSpan writer_bytes = std::as_writable_bytes(std::span(writers));
+  std::ranges::copy(to_bytes(shared_state).last(writer_bytes.size()), writer_bytes.begin());
+
+  LOCKSTEP_ASSIGN_OR_RETURN(const CheckpointArray array,
+                            CheckpointArray::create(gang.communicator(), state, header.is_compact));
+  LOCKSTEP_RETURN_IF_ERROR(
+      gang.restore_array(kObjectArray, array.describe_patches(state.region.patches).patches));
+  for (const Rectangle& patch : state.region.patches) {
+    array.copy_object(CopyDirection::kRestore, patch, state.object);
+    for (uint32_t pending = get_first_pending_round(round, state.rule.object_delay); pending < round;
+         ++pending)
+      array.copy_sums(CopyDirection::kRestore, patch, pending);
+  }
+  return writers.empty() ? Status()
+                         : CheckpointCorrections::restore_corrections(gang, kCorrectionArray, writers, state);
 }
 
 }  // namespace
 
-Result<SharedSnapshot> SharedSnapshot::create(Communicator& communicator, const NodeState& state,
-                                              uint32_t writer_count) {
-  const ScanSummary& scan = state.frames.scan;
-  const ProbeSums::Shape sum_shape{state.probe.size(), scan.frame_shape.pixel_count(), 1};
+Result<ReplicatedSnapshot> ReplicatedSnapshot::create(Communicator& communicator, const NodeState& state) {
+  const ProbeSums::Shape sum_shape{state.probe.size(), state.frames.scan.frame_shape.pixel_count(), 1};
   std::vector<std::span<int32_t>> sum_values(state.rule.get_probe_slot_count());
-  SharedSnapshot snapshot;
+  std::span<int32_t> padding;  // The array's last row ends in it.
+  ReplicatedSnapshot snapshot;
   NodeArrayAllocator allocator;
-  allocator.add_value(snapshot.header);
   allocator.add_array(snapshot.replicated_state, state.replicated_buffer.bytes().size());
   for (std::span<int32_t>& values : sum_values) allocator.add_array(values, sum_shape.get_value_count());
   allocator.add_array(snapshot.errors, state.parameters.round_count);
-  allocator.add_array(snapshot.writers, writer_count);
+  allocator.add_array(padding, kSnapshotTileSide);
   LOCKSTEP_ASSIGN_OR_RETURN(snapshot.buffer, allocator.allocate_rank_arrays(communicator));
   for (const std::span<int32_t> values : sum_values) snapshot.probe_sums.emplace_back(values, sum_shape);
   return snapshot;
 }
 
+RegionArray ReplicatedSnapshot::describe_array(bool is_stored) const {
+  static constexpr std::array<std::byte, sizeof(int32_t)> kFillValue{};
+  const int64_t row_count = std::ssize(buffer.as_span<int32_t>()) / kSnapshotTileSide;
+  RegionArray array{row_count,
+                    kSnapshotTileSide,
+                    kSnapshotTileSide,
+                    kFillValue,
+                    {},
+                    (row_count + kSnapshotTileSide - 1) / kSnapshotTileSide};
+  if (is_stored)
+    array.patches.push_back(
+        {{0, 0, row_count, kSnapshotTileSide}, buffer.bytes().data(), kSnapshotTileSide * sizeof(int32_t)});
+  return array;
+}
+
 CheckpointSaver::CheckpointSaver(Gang& gang, const NodeState& state, Reconstruction& reconstruction,
-                                 SharedSnapshot shared, CheckpointArray array)
+                                 ReplicatedSnapshot replicated, CheckpointArray array, bool is_compact)
     : gang_(&gang),
       state_(&state),
       reconstruction_(&reconstruction),
-      shared_(std::move(shared)),
+      shared_state_(to_string_view(encode_value(CheckpointHeader{state.model, is_compact}))),
+      replicated_(std::move(replicated)),
       array_(std::move(array)),
       checkpoint_round_(reconstruction.get_round()) {
-  if (!shared_.writers.empty()) corrections_.emplace(gang.communicator(), state);
+  if (state.model.placement.position_mode != PositionMode::kRefined) return;
+  shared_state_ +=
+      to_string_view(std::as_bytes(corrections_.emplace(gang.communicator(), state).get_writers()));
 }
 
 Result<CheckpointSaver> CheckpointSaver::create(Gang& gang, const NodeState& state,
                                                 Reconstruction& reconstruction) {
   const bool is_compact = state.parameters.checkpoint_interval % kRoundingInterval == 0;
-  const uint32_t writer_count =
-      state.model.placement.position_mode == PositionMode::kRefined ? gang.communicator().node_count() : 0;
-  LOCKSTEP_ASSIGN_OR_RETURN(SharedSnapshot shared,
-                            SharedSnapshot::create(gang.communicator(), state, writer_count));
+  LOCKSTEP_ASSIGN_OR_RETURN(ReplicatedSnapshot replicated,
+                            ReplicatedSnapshot::create(gang.communicator(), state));
   LOCKSTEP_ASSIGN_OR_RETURN(CheckpointArray array,
                             CheckpointArray::create(gang.communicator(), state, is_compact));
-  if (gang.rank() == 0) *shared.header = {state.model, is_compact, writer_count};
-  return CheckpointSaver(gang, state, reconstruction, std::move(shared), std::move(array));
+  return CheckpointSaver(gang, state, reconstruction, std::move(replicated), std::move(array), is_compact);
 }
 
 Status CheckpointSaver::save_checkpoint() {
   save_round_.reset();
-  CheckpointState checkpoint{.shared_state = shared_.buffer.bytes(),
-                             .arrays = {array_.describe_patches(std::exchange(patches_, {}))},
+  CheckpointState checkpoint{.shared_state = to_bytes(shared_state_),
+                             .arrays = {array_.describe_patches(std::exchange(patches_, {})),
+                                        replicated_.describe_array(/*is_stored=*/gang_->rank() == 0)},
                              .maximum_pending_count = kPendingCheckpointCount};
   if (corrections_) checkpoint.arrays.push_back(corrections_->take_array());
   return gang_->save_checkpoint(state_->model.discarded_round_count + checkpoint_round_, checkpoint);
@@ -111,9 +176,8 @@ void CheckpointSaver::copy_state() {
   for (const Rectangle& patch : patches_)
     array_.copy_object(CopyDirection::kSave, patch, reconstruction_->get_object());
   if (corrections_) corrections_->copy_corrections(reconstruction_->get_roles());
-  if (gang_->rank() != 0) return;
-  std::ranges::copy(state_->replicated_buffer.bytes(), shared_.replicated_state.begin());
-  if (corrections_) std::ranges::copy(corrections_->get_writers(), shared_.writers.begin());
+  if (gang_->rank() == 0)
+    std::ranges::copy(state_->replicated_buffer.bytes(), replicated_.replicated_state.begin());
 }
 
 Status CheckpointSaver::copy_pending_sums() {
@@ -134,42 +198,25 @@ Status CheckpointSaver::copy_pending_sums() {
        ++pending) {
     if (!rule.is_probe_round(pending) || gang_->rank() != 0) continue;
     LOCKSTEP_RETURN_IF_ERROR(reconstruction_->wait_for_probe_sums(pending));
-    state_->get_probe_sums(pending).copy_sums(shared_.probe_sums[rule.get_probe_slot(pending)]);
+    state_->get_probe_sums(pending).copy_sums(replicated_.probe_sums[rule.get_probe_slot(pending)]);
   }
   if (!is_last_round) return {};
   LOCKSTEP_RETURN_IF_ERROR(reconstruction_->wait_for_error_sums(checkpoint_round_));
   if (gang_->rank() == 0)
-    std::ranges::copy(state_->error_sums.first(checkpoint_round_), shared_.errors.begin());
+    std::ranges::copy(state_->error_sums.first(checkpoint_round_), replicated_.errors.begin());
   return {};
 }
 
-Status restore_checkpoint(Gang& gang, const NodeState& state, std::string_view shared_state,
-                          Reconstruction& reconstruction) {
-  Communicator& communicator = gang.communicator();
+Status restore_checkpoint(Gang& gang, const NodeState& state, Reconstruction& reconstruction) {
+  const Communicator& communicator = gang.communicator();
   const uint32_t round = static_cast<uint32_t>(gang.restored_round() - state.model.discarded_round_count);
   reconstruction.resume_from_round(round);
-  if (communicator.local_rank() != 0) return {};
-  SharedSnapshot::Header header;
-  std::memcpy(&header, shared_state.data(), std::min(sizeof(header), shared_state.size()));
-  LOCKSTEP_ASSIGN_OR_RETURN(const SharedSnapshot shared,
-                            SharedSnapshot::create(communicator, state, header.writer_count));
-  if (shared_state.size() != shared.buffer.bytes().size()) {
-    return make_error(ErrorCode::kDataLoss, "the checkpoint's shared state has {} bytes, expected {}",
-                      shared_state.size(), shared.buffer.bytes().size());
-  }
-  std::memcpy(shared.buffer.bytes().data(), shared_state.data(), shared_state.size());
-  restore_shared_state(state, shared, round);
-  LOCKSTEP_ASSIGN_OR_RETURN(const CheckpointArray array,
-                            CheckpointArray::create(communicator, state, header.is_compact));
-  LOCKSTEP_RETURN_IF_ERROR(gang.restore_array(0, array.describe_patches(state.region.patches).patches));
-  for (const Rectangle& patch : state.region.patches) {
-    array.copy_object(CopyDirection::kRestore, patch, state.object);
-    for (uint32_t pending = get_first_pending_round(round, state.rule.object_delay); pending < round;
-         ++pending)
-      array.copy_sums(CopyDirection::kRestore, patch, pending);
-  }
-  return shared.writers.empty() ? Status()
-                                : CheckpointCorrections::restore_corrections(gang, 1, shared.writers, state);
+  // The first rank must be free to relay the snapshot while another one waits for the worker.
+  if (communicator.local_rank() == 0)
+    LOCKSTEP_RETURN_IF_ERROR(restore_replicated_state(gang, state, reconstruction));
+  return communicator.local_rank() == std::min(communicator.local_rank_count() - 1, 1u)
+             ? restore_node_state(gang, state, round)
+             : Status();
 }
 
 }  // namespace lockstep::ptycho

@@ -7,22 +7,17 @@
 
 namespace lockstep::ptycho {
 
-/// A checkpoint's shared state.
-struct SharedSnapshot {
-  struct Header {
-    ScanModel model;          ///< It comes first, because it determines the layout of the rest.
-    bool is_compact = false;  ///< Of the CheckpointArray.
-    uint32_t writer_count = 0;
-  };
+/// The part of a checkpoint that is equal on all nodes. It is an array and not shared state, because the
+/// engine broadcasts that before a retry can do anything else.
+struct ReplicatedSnapshot {
+  static Result<ReplicatedSnapshot> create(Communicator& communicator, const NodeState& state);
 
-  static Result<SharedSnapshot> create(Communicator& communicator, const NodeState& state,
-                                       uint32_t writer_count);
+  /// Has no patch unless `is_stored`.
+  RegionArray describe_array(bool is_stored) const;
 
-  Header* header = nullptr;
   MutableByteSpan replicated_state;
-  std::vector<ProbeSums> probe_sums;                 ///< By slot. Only the pending ones are valid.
-  std::span<int64_t> errors;                         ///< NodeState::error_sums.
-  std::span<CheckpointCorrections::Writer> writers;  ///< Empty unless positions are refined.
+  std::vector<ProbeSums> probe_sums;  ///< By slot. Only the pending ones are valid.
+  std::span<int64_t> errors;          ///< NodeState::error_sums.
   SharedBuffer buffer;
 };
 
@@ -44,8 +39,8 @@ class CheckpointSaver {
   Status save_remaining_checkpoints();
 
  private:
-  CheckpointSaver(Gang& gang, const NodeState& state, Reconstruction& reconstruction, SharedSnapshot shared,
-                  CheckpointArray array);
+  CheckpointSaver(Gang& gang, const NodeState& state, Reconstruction& reconstruction,
+                  ReplicatedSnapshot replicated, CheckpointArray array, bool is_compact);
 
   Status save_checkpoint();
   void copy_state();
@@ -53,7 +48,8 @@ class CheckpointSaver {
   Gang* gang_;
   const NodeState* state_;
   Reconstruction* reconstruction_;
-  SharedSnapshot shared_;
+  std::string shared_state_;
+  ReplicatedSnapshot replicated_;
   CheckpointArray array_;
   std::optional<CheckpointCorrections> corrections_;
   uint32_t checkpoint_round_;       ///< Of the latest checkpoint that was copied or restored.
@@ -62,9 +58,8 @@ class CheckpointSaver {
   std::optional<uint32_t> save_round_;
 };
 
-/// Collective. Restores `state` with its pending sums, and resumes `reconstruction`. Only local rank 0 passes
-/// the checkpoint's `shared_state`.
-Status restore_checkpoint(Gang& gang, const NodeState& state, std::string_view shared_state,
-                          Reconstruction& reconstruction);
+/// Collective. Restores `state` with its pending sums, and resumes `reconstruction`. It waits for no joining
+/// node.
+Status restore_checkpoint(Gang& gang, const NodeState& state, Reconstruction& reconstruction);
 
 }  // namespace lockstep::ptycho

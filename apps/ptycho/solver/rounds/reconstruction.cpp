@@ -51,6 +51,14 @@ Status Reconstruction::start_from_probe(Probe probe, bool is_on_all_nodes) {
   return {};
 }
 
+Status Reconstruction::sum_restored_values(std::span<int32_t> values) {
+  const SumKey key{SumKind::kRestoredValues, round_};
+  run_->sums.start_dense_sum(key, get_roles(), values);
+  Status status = run_->sums.poll();
+  while (status.ok() && !run_->sums.is_complete(key)) status = run_->sums.wait_for_event();
+  return is_detached() ? Status() : status;
+}
+
 Status Reconstruction::run_on_team(const std::function<Status()>& run_rounds) {
   LOCKSTEP_RETURN_IF_ERROR(initial_probe_request_.wait());
   communicator_->set_background_progress(false);
@@ -91,15 +99,21 @@ Status Reconstruction::initialize_step_sizes() {
   WeightScales& scales = scalars_.weight_scales;
   for (size_t index = 0; index < state_->region.patches.size(); ++index)
     measure_patch_weight(*state_, index, scales.scale);
-  // The greatest weight of each node, and the number of ranks that compute.
-  std::vector<int32_t> values(communicator_->node_count() + 1);
+  std::vector<int32_t>& values = run_->setup_values;
+  values.resize(communicator_->node_count() + 1);
   values[communicator_->node_index()] = std::bit_cast<int32_t>(state_->get_maximum_node_weight());
   values.back() = static_cast<int32_t>(get_team().get_rank_count());
-  LOCKSTEP_RETURN_IF_ERROR(sum_values(SumKind::kSetup, values));
-  statistics_.computing_rank_count = std::exchange(values.back(), 0);
-  // Floats that are not negative have the order of their bits.
-  if (round_ == 0)
-    scales.maximum_weight = scalars_.latest_maximum_weight = std::bit_cast<float>(std::ranges::max(values));
+  const SumKey setup_key{SumKind::kSetup, round_};
+  run_->sums.start_dense_sum(setup_key, get_roles(), values);
+  run_->sums.call_after_sum(setup_key,
+                            [this] { statistics_.computing_rank_count = run_->setup_values.back(); });
+  // A checkpoint has the greatest weight.
+  if (round_ == 0) {
+    LOCKSTEP_RETURN_IF_ERROR(run_->pass->wait_for_sum(setup_key, wait_duration));
+    // Floats that are not negative have the order of their bits.
+    scales.maximum_weight = scalars_.latest_maximum_weight =
+        std::bit_cast<float>(*std::max_element(values.begin(), values.end() - 1));
+  }
   const ObjectUpdate update{.weight_scales = scales};
   jobs_.start_update(update);
   finish_update(update);
@@ -328,7 +342,10 @@ Status Reconstruction::finish_rounds() {
   run_->errors->start_sums(round_ + 1);
   std::vector<int32_t> node_times(communicator_->node_count());
   node_times[communicator_->node_index()] = take_frame_microseconds();
+  // A node that joined late was not in the first count.
+  node_times.push_back(static_cast<int32_t>(get_team().get_rank_count()));
   LOCKSTEP_RETURN_IF_ERROR(sum_values(SumKind::kFinalTimes, node_times));
+  statistics_.computing_rank_count = std::max(statistics_.computing_rank_count, node_times.back());
   statistics_.add_frame_times(*communicator_, node_times);
   LOCKSTEP_RETURN_IF_ERROR(run_->errors->wait_for_sums(round_ + 1));
   const auto convert_error = [&](int64_t sum) {

@@ -19,6 +19,8 @@ class Reconstruction {
   Status start_from_probe(Probe probe, bool is_on_all_nodes = false);
   /// Continues from the state and the pending sums that a checkpoint has restored.
   void resume_from_round(uint32_t round) { round_ = round; }
+  /// May precede run_on_team on the first rank of each node. The sum is unspecified if is_detached.
+  Status sum_restored_values(std::span<int32_t> values);
 
   /// Collective. Follows each start or resumption once. Each node's first rank calls `run_rounds`, which uses
   /// the methods below and ends with finish_rounds. The team's other ranks compute for it, and the rest
@@ -90,6 +92,8 @@ class Reconstruction {
     /// The round whose `next_corrections` are awaited from the other holders.
     std::optional<uint32_t> correction_round;
     std::optional<ErrorSums> errors;
+    /// The greatest weight of each node, and the number of ranks that compute.
+    std::vector<int32_t> setup_values;
   };
 
   Reconstruction(Communicator& communicator, const NodeState& state, RoundViews views, TeamJobs jobs);

@@ -15,6 +15,7 @@ enum class SumKind : uint8_t {
   kProbe,
   kInitialWeights,
   kSetup,
+  kRestoredValues,
   kErrors,
   kPreview,
   kFinalTimes,
