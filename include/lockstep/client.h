@@ -88,6 +88,8 @@ class Client {
   virtual Status set_account(const Account& account) = 0;
   /// Administrators only. Also succeeds if no account has this name.
   virtual Status delete_account(std::string_view name) = 0;
+  /// Administrators only. Ends the quarantine of a worker that a job has reported as defective.
+  virtual Status release_worker(uint32_t worker_id) = 0;
 };
 
 }  // namespace lockstep

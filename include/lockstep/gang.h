@@ -101,6 +101,16 @@ class Gang : public StageContext {
   /// each node's first rank count. A repeated name extends its phase, and at most 16 phases are kept.
   virtual void end_phase(std::string_view /*name*/) {}
 
+  /// Whether this node's worker had no node in the previous attempt. True in the first attempt.
+  virtual bool is_new_node() const { return true; }
+  /// Reports that a node has computed wrong values; without `node_index`, it is unknown which one. Earlier
+  /// checkpoints may be wrong too, so the job fails with kDefectiveNode and is not retried. The node's worker
+  /// is quarantined (docs/worker-health.md). Not collective. Always returns an error, for the caller to
+  /// return.
+  virtual Status report_defective_node(std::optional<uint32_t> /*node_index*/, std::string_view reason) {
+    return {ErrorCode::kDefectiveNode, std::string(reason)};
+  }
+
   /// The round of the last checkpoint that was acknowledged before this attempt, or 0 if there is none.
   /// The restore functions read that checkpoint, and return kNotFound without one. Call them before the
   /// first save_checkpoint, which replaces it.

@@ -26,6 +26,7 @@ enum class ErrorCode : int {
   kCancelled = 10,          ///< A user cancelled the operation.
   kDataLoss = 11,           ///< Stored data is corrupt or has no replica.
   kInternal = 12,           ///< A system call, a library or user code failed.
+  kDefectiveNode = 13,      ///< A machine has computed wrong values; submit the job again.
 };
 
 /// Returns the snake_case name of `code`.

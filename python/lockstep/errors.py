@@ -54,6 +54,10 @@ class JobFailedError(LockstepError):
     """The job failed. The message has the cause, with the traceback of a remote exception."""
 
 
+class DefectiveNodeError(JobFailedError):
+    """A machine has computed wrong values. The job can be submitted again."""
+
+
 def raise_error(code_name: str, message: bytes) -> NoReturn:
     """Raise the class that is named after `code_name`, such as NotFoundError for not_found."""
     error_class = globals().get(code_name.title().replace("_", "") + "Error", LockstepError)

@@ -48,6 +48,7 @@ class Gang(Group, InputBatches, RetainedArrays):
         RetainedArrays.__init__(self)
         self.job_id = context.job_id
         self.attempt_number = context.attempt_number
+        self.is_new_node = context.is_new_node
         self._open_context: _native.Gang | None = context
         self._pending_requests = self._resources.pending_requests
         self._planned_patches: list[object] = []
@@ -256,6 +257,13 @@ class Gang(Group, InputBatches, RetainedArrays):
     def report_work(self, work_amount: float, busy_seconds: float) -> None:
         """Report one round's work and its time without waits, so that slow machines can be found."""
         self._context.report_work(work_amount, busy_seconds)
+
+    def report_defective_node(self, node_index: int | None, reason: str) -> None:
+        """Fail the job with DefectiveNodeError, and quarantine the node's worker. Not collective.
+
+        `node_index` is None if it is unknown which node has computed wrong values.
+        """
+        self._context.report_defective_node(node_index, reason)
 
     def end_phase(self, name: str) -> None:
         """Name the part of the function that ends now, for `lockstep job explain`."""

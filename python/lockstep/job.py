@@ -162,7 +162,8 @@ class Job:
         try:
             info.raise_error()
         except LockstepError as error:
-            error_class = CancelledError if info.state == "cancelled" else JobFailedError
+            failure_class = type(error) if isinstance(error, JobFailedError) else JobFailedError
+            error_class = CancelledError if info.state == "cancelled" else failure_class
             raise error_class(f"job {self.job_id}: {error}") from None
         return info
 

@@ -122,6 +122,8 @@ void bind_gang(py::module_& module) {
       .def_property_readonly("communicator", &Gang::communicator)
       .def_property_readonly("restored_round", &Gang::restored_round)
       .def("end_phase", &Gang::end_phase)
+      .def_property_readonly("is_new_node", &Gang::is_new_node)
+      .def("report_defective_node", wrap_method(&Gang::report_defective_node))
       .def("report_work",
            [](Gang& gang, double work_amount, double busy_seconds) {
              gang.report_work(work_amount, from_seconds(busy_seconds));

@@ -40,7 +40,7 @@ ErrorCode classify_errno(int error_number) {
 }  // namespace
 
 std::string_view get_error_code_name(ErrorCode code) {
-  static constexpr std::array<std::string_view, 13> kNames = {"ok",
+  static constexpr std::array<std::string_view, 14> kNames = {"ok",
                                                               "invalid_argument",
                                                               "not_found",
                                                               "already_exists",
@@ -52,7 +52,8 @@ std::string_view get_error_code_name(ErrorCode code) {
                                                               "aborted",
                                                               "cancelled",
                                                               "data_loss",
-                                                              "internal"};
+                                                              "internal",
+                                                              "defective_node"};
   const auto index = static_cast<size_t>(code);
   return index < kNames.size() ? kNames[index] : "unknown";
 }

@@ -198,6 +198,10 @@ class CommandLine {
         [this](Client& client) { return client.set_worker_draining(*worker_.worker_id, !cancels_drain_); });
     drain.add_option("worker_id", worker_.worker_id, "The worker")->required();
     drain.add_flag("--cancel", cancels_drain_, "Return the worker to service");
+    add_client_command(app_, "release", "End the quarantine of a worker that a job has reported as defective",
+                       [this](Client& client) { return client.release_worker(*worker_.worker_id); })
+        .add_option("worker_id", worker_.worker_id, "The worker")
+        ->required();
   }
 
   void add_etcd_commands(CLI::App& etcd) {

@@ -263,6 +263,12 @@ class ClusterClient final : public Client, public ProcessBound<ClusterClient> {
     return call_coordinator(request).status();
   }
 
+  Status release_worker(uint32_t worker_id) override {
+    proto::ClientRequest request;
+    request.mutable_release_worker()->set_worker_id(worker_id);
+    return call_coordinator(request).status();
+  }
+
  private:
   /// `wait_duration` is how long the request asks the coordinator to wait.
   Result<proto::ClientResponse> call_coordinator(const proto::ClientRequest& request,

@@ -16,7 +16,7 @@ enum class HealthState {
 struct WorkerCondition {
   HealthState state = HealthState::kHealthy;
   uint32_t severity = 0;        ///< Orders the workers of one state. 0 exactly for a healthy worker.
-  bool is_unreachable = false;  ///< A quarantined worker on which a gang or a task would fail now.
+  bool is_unreachable = false;  ///< Quarantined, and work on it would fail or give wrong results.
 
   friend auto operator<=>(const WorkerCondition&, const WorkerCondition&) = default;
 };

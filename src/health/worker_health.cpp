@@ -143,6 +143,17 @@ void WorkerHealth::record_finding(Finding finding, Duration now) {
   worker.evidence_time = now;
 }
 
+void WorkerHealth::record_defect_report(WorkerId worker_id, const std::string& user,
+                                        std::string_view reason) {
+  defect_reports_[worker_id].set_user(user);
+  defect_reports_[worker_id].set_reason(sanitize_reason(reason));
+  workers_[worker_id].has_record_changed = true;
+}
+
+void WorkerHealth::remove_defect_report(WorkerId worker_id) {
+  if (defect_reports_.erase(worker_id) > 0) workers_.at(worker_id).has_record_changed = true;
+}
+
 bool WorkerHealth::Worker::is_release_due(Duration now) const {
   return held_finding.defect != proto::WORKER_DEFECT_NONE &&
          now - evidence_time >= kInitialBackoff * (1 << backoff_exponent);
@@ -186,12 +197,15 @@ void WorkerHealth::update_findings(Duration now) {
     if (finding.defect > worker.finding.defect) worker.finding = finding;
     if (finding.defect == proto::WORKER_DEFECT_SILENT_LINKS) worker.evidence_time = now;
   }
+  for (const auto& [worker_id, report] : defect_reports_)
+    workers_.at(worker_id).finding = {worker_id, proto::WORKER_DEFECT_WRONG_ARITHMETIC, report.reason()};
 }
 
 std::set<WorkerId> WorkerHealth::select_quarantined_workers() const {
   std::vector<std::tuple<proto::WorkerDefect, HealthState, WorkerId>> candidates;
   for (const auto& [worker_id, worker] : workers_) {
-    if (!worker.is_lost && worker.finding.defect >= proto::WORKER_DEFECT_REPEATED_FAILURES)
+    if (!worker.is_lost && worker.finding.defect >= proto::WORKER_DEFECT_REPEATED_FAILURES &&
+        !defect_reports_.contains(worker_id))
       candidates.emplace_back(worker.finding.defect, worker.condition.state, worker_id);
   }
   std::ranges::sort(candidates, std::greater());
@@ -208,9 +222,9 @@ std::vector<WorkerId> WorkerHealth::update_conditions(Duration now) {
   std::vector<WorkerId> changed_ids;
   for (auto& [worker_id, worker] : workers_) {
     WorkerCondition condition{.severity = static_cast<uint32_t>(worker.finding.defect)};
-    if (quarantined_ids.contains(worker_id)) {
+    if (quarantined_ids.contains(worker_id) || defect_reports_.contains(worker_id)) {
       condition.state = HealthState::kQuarantined;
-      condition.is_unreachable = worker.finding.defect == proto::WORKER_DEFECT_UNREACHABLE;
+      condition.is_unreachable = worker.finding.defect >= proto::WORKER_DEFECT_UNREACHABLE;
     } else if (condition.severity > 0) {
       condition.state = HealthState::kDegraded;
     }
@@ -231,8 +245,11 @@ Finding WorkerHealth::get_finding(WorkerId worker_id) const {
 
 std::optional<proto::WorkerHealthRecord> WorkerHealth::make_record(WorkerId worker_id) const {
   const Worker& worker = workers_.at(worker_id);
-  if (worker.held_finding.defect == proto::WORKER_DEFECT_NONE) return std::nullopt;
+  const auto report = defect_reports_.find(worker_id);
+  if (worker.held_finding.defect == proto::WORKER_DEFECT_NONE && report == defect_reports_.end())
+    return std::nullopt;
   proto::WorkerHealthRecord record;
+  if (report != defect_reports_.end()) *record.mutable_defect_report() = report->second;
   record.set_worker_id(worker_id.value);
   record.set_defect(worker.held_finding.defect);
   record.set_reason(worker.held_finding.reason);
@@ -246,6 +263,7 @@ void WorkerHealth::restore_record(const proto::WorkerHealthRecord& record, Durat
   worker.held_finding = {worker_id, record.defect(), record.reason()};
   worker.evidence_time = now;
   worker.backoff_exponent = std::min(record.backoff_exponent(), kMaximumBackoffExponent);
+  if (record.has_defect_report()) defect_reports_[worker_id] = record.defect_report();
 }
 
 }  // namespace lockstep

@@ -33,6 +33,11 @@ class WorkerHealth {
   /// The finding lasts until the worker passes a test.
   void record_finding(Finding finding, Duration now);
 
+  /// Quarantines the worker until remove_defect_report. No test ends that, and no limit applies here.
+  void record_defect_report(WorkerId worker_id, const std::string& user, std::string_view reason);
+  void remove_defect_report(WorkerId worker_id);
+  const std::map<WorkerId, proto::DefectReport>& get_defect_reports() const { return defect_reports_; }
+
   /// Returns the live workers whose finding has had no new evidence for their backoff duration.
   std::vector<WorkerId> list_release_candidates(Duration now) const;
   /// Call when all results of a candidate's test are evaluated. Releases it unless they renewed the finding.
@@ -83,6 +88,7 @@ class WorkerHealth {
 
   const HealthTimeouts timeouts_;
   std::map<WorkerId, Worker> workers_;
+  std::map<WorkerId, proto::DefectReport> defect_reports_;
   LinkEvidence links_;
   MachineEvidence machines_;
 };

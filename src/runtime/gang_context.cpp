@@ -153,6 +153,19 @@ void GangContext::report_work(double work_amount, Duration busy_duration) {
     progress_reporter().report_work(work_amount, busy_duration);
 }
 
+Status GangContext::report_defective_node(std::optional<uint32_t> node_index, std::string_view reason) {
+  if (node_index >= communicator_.node_count()) {
+    return make_error(ErrorCode::kInvalidArgument, "node_index is {}, but the attempt has {} nodes",
+                      *node_index, communicator_.node_count());
+  }
+  Status status = Gang::report_defective_node(node_index, reason);
+  // The worker ends the attempt now, whatever the program does with the status.
+  proto::Finish finish;
+  if (node_index) finish.set_defective_node_index(*node_index);
+  LOCKSTEP_RETURN_IF_ERROR(send_finish(channel(), status, std::move(finish)));
+  return status;
+}
+
 Result<std::string> GangContext::restore_shared_state() {
   LOCKSTEP_RETURN_IF_ERROR(begin_restore());
   return checkpoint_reader_->restore_shared_state();

@@ -64,6 +64,9 @@ class GangContext final : public ProcessContext<Gang>,
   void report_work(double work_amount, Duration busy_duration) override;
   void end_phase(std::string_view name) override { profiler_.end_phase(name); }
 
+  bool is_new_node() const override { return command_.is_new_node(); }
+  Status report_defective_node(std::optional<uint32_t> node_index, std::string_view reason) override;
+
   Status put(std::string_view key, std::string_view value) override;
   Status fence() override;
   Result<std::string> get(std::string_view key) override;

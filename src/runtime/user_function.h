@@ -19,14 +19,20 @@ Status call_user_function(const std::function<Status(Context&)>& function, Conte
   }
 }
 
+inline Status send_finish(WorkerChannel& channel, const Status& outcome, proto::Finish finish) {
+  std::fflush(nullptr);  // The worker forwards the log before it reports the outcome.
+  if (!outcome.ok()) *finish.mutable_error() = to_proto(outcome);
+  proto::ProcessMessage message;
+  *message.mutable_finish() = std::move(finish);
+  return channel.send_message(message);
+}
+
 inline Status send_finish(WorkerChannel& channel, const Status& outcome, uint64_t collective_hash = 0,
                           bool had_stop_request = false) {
-  std::fflush(nullptr);  // The worker forwards the log before it reports the outcome.
-  proto::ProcessMessage message;
-  message.mutable_finish()->set_collective_hash(collective_hash);
-  message.mutable_finish()->set_had_stop_request(had_stop_request);
-  if (!outcome.ok()) *message.mutable_finish()->mutable_error() = to_proto(outcome);
-  return channel.send_message(message);
+  proto::Finish finish;
+  finish.set_collective_hash(collective_hash);
+  finish.set_had_stop_request(had_stop_request);
+  return send_finish(channel, outcome, std::move(finish));
 }
 
 }  // namespace lockstep

@@ -42,7 +42,10 @@ std::string describe_labels(const std::vector<std::string>& labels) {
 
 std::string describe_unreachable_workers(const WorkerPool& pool) {
   const size_t count = pool.tiers[WorkerPool::kUnreachableTier].total_slots.get_entries().size();
-  return count == 0 ? "" : fmt::format("; quarantined workers that their peers cannot reach: {}", count);
+  return count == 0
+             ? ""
+             : fmt::format("; quarantined workers that are defective or that their peers cannot reach: {}",
+                           count);
 }
 
 std::string describe_gang_wait(const WaitingGang& gang, const scheduling::WorkerTable& workers) {

@@ -79,3 +79,31 @@ def test_minimum_rank_count_is_validated(client):
     ranks = source.map_gang(lambda gang, _: gang.save_checkpoint(1, rank_state=1), 2, minimum_rank_count=1)
     with pytest.raises(lockstep.JobFailedError, match="cannot save rank_state"):
         ranks.collect()
+
+
+def test_reported_node_is_quarantined_until_it_is_released(cluster, client):
+    def report_last_node(gang, records):
+        assert gang.is_new_node
+        with pytest.raises(lockstep.InvalidArgumentError, match="node_index is 4"):
+            gang.report_defective_node(gang.node_count, "no such node")
+        gang.barrier()
+        if gang.rank == 0:
+            with contextlib.suppress(lockstep.DefectiveNodeError):
+                gang.report_defective_node(gang.node_count - 1, "the sums differ")
+        yield 0
+
+    def list_quarantined_workers():
+        workers = cluster.get_status()["workers"]
+        return [worker["worker_id"] for worker in workers if worker["health"] == "quarantined"]
+
+    source = client.parallelize([0])
+    with pytest.raises(lockstep.DefectiveNodeError, match="worker 4 .*the sums differ; the worker is quar"):
+        source.map_gang(report_last_node, 8).collect()
+    job = cluster.get_job(cluster.list_jobs()[-1]["job_id"])
+    assert job["error_code"] == "defective_node" and len(get_gang_stage(job)["attempts"]) == 1
+    assert list_quarantined_workers() == [4]
+    assert source.map_gang(lambda gang, _: [gang.rank_count], 8, minimum_rank_count=1).collect() == [6] * 6
+    with pytest.raises(lockstep.DefectiveNodeError, match="the checksum differs$"):
+        source.map_gang(lambda gang, _: gang.report_defective_node(None, "the checksum differs"), 2).collect()
+    cluster.run("release", "4")
+    assert list_quarantined_workers() == []

@@ -125,6 +125,25 @@ TEST(SimulatedFailureDetectionTest, NewLeaderDoesNotWaitForANodeThatFailedWithIt
   }
 }
 
+TEST(SimulatedFailureDetectionTest, NewLeaderLearnsTheCauseOfAFenceThatItsPredecessorDidNotStore) {
+  for (const Duration leader_lifetime : {10ms, 200ms, 1200ms}) {
+    SimulatedScan scan(kRankCount, /*coordinator_count=*/3);
+    start_long_gang(scan);
+    measure_abort_seconds(scan, [&](SimulatedCluster& cluster) {
+      const auto leader = std::ranges::find_if(cluster.coordinators, &SimulatedCoordinator::is_leading);
+      const size_t leader_index = leader - cluster.coordinators.begin();
+      for (auto& [worker_id, slowdown] : cluster.world.slowdowns) slowdown.cpu_factor = 1;
+      cluster.world.network.cut_link(get_coordinator_machine(leader_index), kMetadataMachine, kFaultDuration);
+      cluster.crash_worker({kMachine.value}, kFaultDuration);
+      scan.kernel.run_for(leader_lifetime);
+      cluster.crash_coordinator(leader_index, kFaultDuration);
+    });
+    EXPECT_EQ(scan.get_gang_stage().attempts(0).failed_worker_id(), kMachine.value)
+        << scan.get_gang_stage().attempts(0).abort_reason();
+    EXPECT_THAT(scan.list_workers("degraded"), testing::Each(kMachine.value));
+  }
+}
+
 TEST(SimulatedFailureDetectionTest, NoSlowdownAborts) {
   const Faults slowdowns{{"15% loss",
                           [](SimulatedCluster& cluster) {

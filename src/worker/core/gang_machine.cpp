@@ -189,7 +189,7 @@ void GangMachine::handle_fence(uint32_t local_rank, const KeyValues& entries) {
 void GangMachine::handle_peer_message(uint32_t node_index, proto::PeerMessage message) {
   if (!is_active() || message.attempt_id() != launch_.attempt_id()) return;
   peers_.record_message(node_index);
-  if (message.has_abort()) return handle_failure(message.abort());
+  if (message.has_abort()) return abort_attempt(message.abort(), /*notifies_coordinator=*/true);
   if (message.has_commit_acknowledged()) return handle_acknowledgement(message.commit_acknowledged());
   if (message.has_ping()) lease_.record_ping(node_index, message.ping());
   if (const auto child_index = topology_.find_child(node_index)) {
@@ -473,26 +473,22 @@ void GangMachine::handle_failure(proto::Failure failure) {
   if (failure.reporting_worker_id() == 0) {
     failure.set_reporting_worker_id(launch_.nodes(topology_.node_index()).address().worker_id());
   }
-  failure_ = std::move(failure);
-  report_failure();
-  abort_attempt(*failure_);
+  abort_attempt(failure, /*notifies_coordinator=*/true);
 }
 
 void GangMachine::handle_abort_command(const proto::Failure& failure) {
-  if (is_active()) abort_attempt(failure);
+  if (is_active()) abort_attempt(failure, /*notifies_coordinator=*/false);
 }
 
-void GangMachine::abort_attempt(const proto::Failure& failure) {
+void GangMachine::abort_attempt(const proto::Failure& failure, bool notifies_coordinator) {
+  proto::WorkerEvent event;
+  event.mutable_gang_failed()->set_attempt_id(launch_.attempt_id());
+  *event.mutable_gang_failed()->mutable_failure() = failure;
+  callbacks_.record_abort(event.gang_failed());
+  if (notifies_coordinator) callbacks_.send_to_coordinator(std::move(event));
   proto::PeerMessage message;
   *message.mutable_abort() = failure;
   stop_attempt(message);
-}
-
-void GangMachine::report_failure() {
-  proto::WorkerEvent event;
-  event.mutable_gang_failed()->set_attempt_id(launch_.attempt_id());
-  *event.mutable_gang_failed()->mutable_failure() = *failure_;
-  callbacks_.send_to_coordinator(std::move(event));
 }
 
 void GangMachine::stop_attempt(proto::PeerMessage& last_message) {
@@ -511,7 +507,6 @@ void GangMachine::handle_ranks_stopped() {
 }
 
 void GangMachine::repeat_reports() {
-  if (failure_) report_failure();
   if (state_ != State::kRunning || !topology_.is_root()) return;
   report_wire_up();
   send_batch_limits(/*is_repetition=*/true);

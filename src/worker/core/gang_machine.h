@@ -25,6 +25,8 @@ class GangMachine {
     /// May drop the event; see repeat_reports.
     std::function<void(proto::WorkerEvent)> send_to_coordinator;
     std::function<void(const proto::WritePosition& position)> record_commit;
+    /// Called once if the attempt is aborted, by whomever.
+    std::function<void(const proto::GangFailed& report)> record_abort = [](const proto::GangFailed&) {};
   };
 
   GangMachine(proto::LaunchGang launch, std::shared_ptr<const proto::DefineStage> definition,
@@ -101,8 +103,6 @@ class GangMachine {
   const proto::DefineStage& definition() const { return *definition_; }
   const GangTopology& topology() const { return topology_; }
   const proto::GangLaunched& get_launch_report() const { return launch_report_; }
-  /// Whether the attempt has ended with a failure that the coordinator has not ordered.
-  bool has_failure() const { return failure_.has_value(); }
 
  private:
   std::optional<proto::Failure> detect_silence();
@@ -132,8 +132,7 @@ class GangMachine {
   void send_vote();
   void handle_acknowledgement(const proto::CommitAcknowledged& acknowledgement);
 
-  void abort_attempt(const proto::Failure& failure);
-  void report_failure();
+  void abort_attempt(const proto::Failure& failure, bool notifies_coordinator);
   void stop_attempt(proto::PeerMessage& last_message);
   void send_to_peer(uint32_t node_index, proto::PeerMessage& message);
   void send_to_children(proto::PeerMessage& message);
@@ -170,7 +169,6 @@ class GangMachine {
   RankProgress progress_;
   std::vector<StallReport> child_stall_reports_;
   bool has_blocked_ranks_ = false;
-  std::optional<proto::Failure> failure_;  ///< Absent if the coordinator ordered the abort.
 
   std::unique_ptr<GangHost> host_;  ///< Last, because it refers to this machine.
 };

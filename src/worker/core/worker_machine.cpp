@@ -51,10 +51,8 @@ void WorkerMachine::handle_tick(TimePoint now) {
     event.mutable_heartbeat()->set_leader_seconds(leader_seconds_);
     session_.send_event(std::move(event));
   }
-  // A failure is kept until a leader answers a heartbeat, because it decides which retry limit applies.
-  std::erase_if(gangs_, [](const auto& entry) {
-    return entry.second.state() == GangMachine::State::kReleased && !entry.second.has_failure();
-  });
+  std::erase_if(gangs_,
+                [](const auto& entry) { return entry.second.state() == GangMachine::State::kReleased; });
   isolation_.handle_tick(
       now, std::ranges::any_of(gangs_, [](const auto& entry) { return entry.second.is_active(); }));
   if (isolation_.is_isolated()) abort_isolated_gangs();
@@ -69,11 +67,13 @@ Duration WorkerMachine::get_tick_interval() const {
 void WorkerMachine::handle_connected() {
   proto::RegisterWorker registration = description_;
   for (const auto& [attempt_id, gang] : gangs_) {
-    if (gang.state() != GangMachine::State::kReleased || gang.has_failure())
-      *registration.add_gangs() = gang.get_launch_report();
+    if (gang.state() != GangMachine::State::kReleased) *registration.add_gangs() = gang.get_launch_report();
   }
   for (const auto& [attempt_id, task] : running_tasks_) *registration.add_running_tasks() = task.attempt();
-  for (const auto& [job_id, job] : jobs_) registration.add_job_ids(job_id.value);
+  for (const auto& [job_id, job] : jobs_) {
+    registration.add_job_ids(job_id.value);
+    for (const auto& [stage_index, report] : job.aborted_gangs) *registration.add_aborted_gangs() = report;
+  }
   unreported_tasks_ = finished_task_order_;
   registration.set_has_more_finished_tasks(take_finished_tasks(*registration.mutable_finished_tasks()));
   events_since_registration_.clear();
@@ -126,10 +126,7 @@ void WorkerMachine::handle_accepted(const proto::WorkerAccepted& acceptance) {
   isolation_.record_leader_answer(from_seconds(acceptance.confirmation_age_seconds()));
   for (proto::WorkerEvent& event : std::exchange(events_since_registration_, {}))
     send_event(std::move(event));
-  for (auto& [attempt_id, gang] : gangs_) {
-    gang.repeat_reports();
-    if (gang.state() == GangMachine::State::kReleased && gang.has_failure()) report_gang_released(attempt_id);
-  }
+  for (auto& [attempt_id, gang] : gangs_) gang.repeat_reports();
 }
 
 void WorkerMachine::send_event(proto::WorkerEvent event) {
@@ -149,8 +146,6 @@ void WorkerMachine::execute_command(proto::Command& command, TimePoint now) {
   switch (command.command_case()) {
     case proto::Command::kHeartbeat:
       leader_seconds_ = command.heartbeat().leader_seconds();
-      std::erase_if(gangs_,
-                    [](const auto& entry) { return entry.second.state() == GangMachine::State::kReleased; });
       isolation_.record_leader_answer(from_seconds(command.heartbeat().confirmation_age_seconds()));
       for (const uint32_t peer_id : command.heartbeat().unreachable_worker_ids())
         monitor_.confirm_failure({peer_id});
@@ -232,12 +227,19 @@ void WorkerMachine::launch_gang(proto::LaunchGang launch, TimePoint now) {
     return refuse_gang(attempt_id,
                        make_error(ErrorCode::kInvalidArgument, "node_index {} has no ranks", node_index));
   }
+  const JobId job_id{launch.job_id()};
+  jobs_.at(job_id).aborted_gangs.erase(launch.stage_index());
   GangMachine::Callbacks callbacks{
       .create_host = [this](GangMachine& gang) { return host_.create_gang_host(gang); },
       .send_to_coordinator = [this](proto::WorkerEvent event) { send_event(std::move(event)); },
       .record_commit =
           [this, node_index](const proto::WritePosition& position) {
             record_position(position, node_index < kPositionPersistingNodeCount);
+          },
+      .record_abort =
+          [this, job_id, stage_index = launch.stage_index()](const proto::GangFailed& report) {
+            if (const auto job = jobs_.find(job_id); job != jobs_.end())
+              job->second.aborted_gangs.emplace(stage_index, report);
           }};
   gangs_
       .try_emplace(attempt_id, std::move(launch), std::move(*definition), std::move(callbacks), monitor_, now)

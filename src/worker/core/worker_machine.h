@@ -54,7 +54,7 @@ class WorkerMachine {
   void send_event(proto::WorkerEvent event);
   bool is_registered() const { return session_.is_registered(); }
 
-  /// Returns nullptr for an unknown attempt. The result is valid until the tick or message after its release.
+  /// Returns nullptr for an unknown attempt. The result is valid until the tick after its release.
   GangMachine* find_gang(AttemptId attempt_id);
   /// Whether the attempt has ended here or was aborted before its launch.
   bool has_attempt_ended(AttemptId attempt_id) const;
@@ -64,6 +64,8 @@ class WorkerMachine {
     std::map<uint32_t, std::shared_ptr<const proto::DefineStage>> stages;
     std::map<AttemptId, proto::TaskFinished> finished_tasks;
     std::map<uint32_t, uint32_t> recorded_task_counts;  ///< By stage index.
+    /// By stage index. Only the stage's next launch shows that a leader has stored the fence.
+    std::multimap<uint32_t, proto::GangFailed> aborted_gangs;
   };
 
   void execute_command(proto::Command& command, TimePoint now);

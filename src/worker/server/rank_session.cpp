@@ -256,8 +256,21 @@ void RankSession::handle_get(uint64_t request_id, const proto::Get& get) {
   process_.send_reply(request_id, std::move(reply));
 }
 
+void RankSession::report_defective_node(uint32_t node_index, const Status& reason) {
+  const uint32_t worker_id = machine_.launch().nodes(static_cast<int>(node_index)).address().worker_id();
+  proto::Failure failure = process_.make_failure(
+      make_error(ErrorCode::kDefectiveNode, "{} found that worker {} (node {}) computes wrong values: {}",
+                 process_.name(), worker_id, node_index, reason.message()),
+      /*is_user_failure=*/false);
+  failure.set_suspect_worker_id(worker_id);
+  machine_.handle_failure(std::move(failure));
+}
+
 void RankSession::handle_finish(const proto::Finish& finish) {
   if (const Status status = to_status(finish.error()); !status.ok()) {
+    if (finish.has_defective_node_index() &&
+        std::cmp_less(finish.defective_node_index(), machine_.launch().nodes_size()))
+      return report_defective_node(finish.defective_node_index(), status);
     return machine_.handle_failure(process_.make_failure(
         status.with_context(process_.name()), /*is_user_failure=*/!data_.has_closed_link(local_rank_)));
   }

@@ -89,6 +89,7 @@ class RankSession {
   void submit_oldest_checkpoint();
   void handle_get(uint64_t request_id, const proto::Get& get);
   void handle_finish(const proto::Finish& finish);
+  void report_defective_node(uint32_t node_index, const Status& reason);
   void report_success();
 
   WarmTemplates& warm_templates_;

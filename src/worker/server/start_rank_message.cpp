@@ -38,6 +38,7 @@ proto::StartRank make_start_rank(const proto::LaunchGang& launch, const proto::S
   for (const proto::GangNode& node : launch.nodes()) start.add_node_rank_counts(node.rank_count());
   start.set_host_rank_count(count_host_ranks(launch));
   start.set_uses_single_host_schedules(launch.uses_single_host_schedules());
+  start.set_is_new_node(launch.is_new_node());
   *start.mutable_stage() = stage;
   for (int index = 0; index < std::min(data.inputs_size(), stage.inputs_size()); ++index) {
     *start.add_inputs() = summarize_input(data.inputs(index));

@@ -167,20 +167,27 @@ TEST_F(WorkerMachineTest, RegistersTheWorkThatContinuedWithoutACoordinator) {
   EXPECT_TRUE(machine_.find_gang({kTestAttemptId})->is_active());
 }
 
-TEST_F(WorkerMachineTest, KeepsAGangsFailureUntilALeaderHasAnswered) {
+TEST_F(WorkerMachineTest, KeepsAGangsFailureUntilItsJobIsReleased) {
   GangMachine& gang = *launch_gang();
   machine_.handle_disconnected();
   gang.handle_failure({});
   gang.handle_ranks_stopped();
   advance_time(3s);
   machine_.handle_connected();
-  EXPECT_EQ(last_event_.register_worker().gangs_size(), 1);
+  EXPECT_EQ(last_event_.register_worker().gangs_size(), 0);
+  EXPECT_EQ(last_event_.register_worker().aborted_gangs_size(), 1);
   accept_worker();
-  EXPECT_TRUE(last_event_.has_gang_released());
   proto::Command command;
   command.mutable_heartbeat();
   send_command(command);
   EXPECT_EQ(machine_.find_gang({kTestAttemptId}), nullptr);
+  reconnect();
+  EXPECT_EQ(last_event_.register_worker().aborted_gangs_size(), 1);
+  accept_worker();
+  command.mutable_release_job()->set_job_id(1);
+  send_command(command);
+  reconnect();
+  EXPECT_EQ(last_event_.register_worker().aborted_gangs_size(), 0);
 }
 
 TEST_F(WorkerMachineTest, ReportsATaskThatFinishesDuringRegistration) {

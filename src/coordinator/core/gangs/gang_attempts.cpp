@@ -211,6 +211,12 @@ std::vector<WorkerSlots> GangAttempts::list_nodes() const {
   return nodes;
 }
 
+std::set<uint32_t> GangAttempts::list_previous_workers() const {
+  if (history_.attempts_size() < 2) return {};
+  const auto& worker_ids = history_.attempts(history_.attempts_size() - 2).node_worker_ids();
+  return {worker_ids.begin(), worker_ids.end()};
+}
+
 uint64_t GangAttempts::get_commit_count(AttemptId attempt_id) const {
   const auto attempt =
       std::ranges::find(history_.attempts(), attempt_id.value, &proto::AttemptRecord::attempt_id);

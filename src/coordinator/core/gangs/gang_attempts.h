@@ -33,6 +33,8 @@ class GangAttempts {
   const proto::AttemptRecord& get_last_attempt() const { return *history_.attempts().rbegin(); }
   /// Returns the nodes of the last attempt, or none before the first.
   std::vector<WorkerSlots> list_nodes() const;
+  /// Returns the workers of the attempt before the last.
+  std::set<uint32_t> list_previous_workers() const;
   /// Returns a checkpoint, finally the output, or nullptr.
   const RetainedManifest* get_last_commit() const { return last_commit_.get(); }
   uint64_t get_commit_count(AttemptId attempt_id) const;

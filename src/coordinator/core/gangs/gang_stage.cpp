@@ -42,6 +42,11 @@ proto::Failure make_worker_failure(WorkerId worker_id, const Status& error) {
   return failure;
 }
 
+proto::Failure make_interrupted_launch_failure() {
+  return make_infrastructure_failure(
+      {ErrorCode::kAborted, "the leading coordinator changed during the launch"});
+}
+
 }  // namespace
 
 GangStage::GangStage(const StageDefinition& definition)
@@ -161,6 +166,7 @@ void GangStage::send_launches(proto::GangData data) {
   }
 
   const GangNodes nodes = launch.nodes();
+  const std::set<uint32_t> previous_worker_ids = attempts_.list_previous_workers();
   uint32_t first_rank = 0;
   for (int index = 0; index < nodes.size(); ++index) {
     if (index > 0) {
@@ -170,6 +176,7 @@ void GangStage::send_launches(proto::GangData data) {
       *launch.mutable_tree_position() = make_tree_position(nodes, index, first_rank);
     }
     const WorkerId worker_id{attempt.node_worker_ids(index)};
+    launch.set_is_new_node(!previous_worker_ids.contains(worker_id.value));
     context_.membership.send_witnesses(worker_id);
     owner_.define_stage(worker_id, key_.stage_index);
     context_.membership.send_command(worker_id, command);
@@ -357,7 +364,25 @@ void GangStage::add_commit_counts(proto::EndedJobRecord& record) const {
 }
 
 void GangStage::handle_failed(const proto::GangFailed& failed) {
-  if (is_active_attempt({failed.attempt_id()})) fail_attempt(truncate_failure(failed.failure()));
+  const proto::Failure failure = truncate_failure(failed.failure());
+  if (to_status(failure.error()).code() == ErrorCode::kDefectiveNode) return handle_defective_node(failure);
+  if (!is_active_attempt({failed.attempt_id()})) return;
+  failure.is_uncounted() ? fence_uncounted_attempt(failure) : fail_attempt(failure);
+}
+
+void GangStage::handle_defective_node(const proto::Failure& failure) {
+  if (is_committed_ || std::exchange(has_defective_node_, true)) return;
+  std::string message = fmt::format("gang stage \"{}\" failed: {}", spec_.name(), failure.error().message());
+  if (failure.has_suspect_worker_id()) {
+    // Its record precedes that of the job's end, so the user's next job already avoids the worker.
+    const Status status = context_.health_service.quarantine_defective_worker(
+        {failure.suspect_worker_id()}, owner_.get_record().user(),
+        fmt::format("in job {}, {}", key_.job_id, failure.error().message()));
+    message += status.ok() ? "; the worker is quarantined"
+                           : fmt::format("; the worker is not quarantined, because {}", status.message());
+  }
+  if (attempts_.has_active_attempt()) attempts_.fence_attempt(failure);
+  owner_.fail_job({ErrorCode::kDefectiveNode, std::move(message)});
 }
 
 void GangStage::handle_silent_node(AttemptId attempt_id, WorkerId worker_id) {
@@ -369,7 +394,12 @@ void GangStage::handle_silent_node(AttemptId attempt_id, WorkerId worker_id) {
 }
 
 void GangStage::handle_attempt_lost(AttemptId attempt_id, WorkerId worker_id, const Status& cause) {
-  if (is_active_attempt(attempt_id)) fail_attempt(make_worker_failure(worker_id, cause));
+  if (is_active_attempt(attempt_id)) {
+    // The previous leader may have failed before it sent this worker's launch.
+    const bool may_lack_launch = context_.is_recovering && attempts_.get_last_attempt().info().state() ==
+                                                               proto::ATTEMPT_STATE_LAUNCHING;
+    fail_attempt(may_lack_launch ? make_interrupted_launch_failure() : make_worker_failure(worker_id, cause));
+  }
   handle_released(attempt_id, worker_id);
 }
 
@@ -384,7 +414,8 @@ void GangStage::preempt_attempt(const std::string& reason) {
         make_infrastructure_failure(make_error(ErrorCode::kAborted, "preempted: {}", reason)));
 }
 
-void GangStage::fence_uncounted_attempt(const proto::Failure& failure) {
+void GangStage::fence_uncounted_attempt(proto::Failure failure) {
+  failure.set_is_uncounted(true);
   proto::GangHistory& history = attempts_.get_history();
   history.set_uncounted_attempt_count(history.uncounted_attempt_count() + 1);
   attempts_.fence_attempt(failure);
@@ -441,7 +472,9 @@ void GangStage::replace_straggler(const Finding& straggler) {
   if (!retry_policy_.allows_replacement(attempts_.get_history())) return;
   const Status reason = make_error(ErrorCode::kAborted, "restarted to replace the straggler worker {}: {}",
                                    straggler.worker_id, straggler.reason);
-  attempts_.fence_attempt(make_worker_failure(straggler.worker_id, reason), /*is_replaced=*/true);
+  proto::Failure failure = make_worker_failure(straggler.worker_id, reason);
+  failure.set_is_uncounted(true);
+  attempts_.fence_attempt(failure, /*is_replaced=*/true);
   request_plan();
 }
 
@@ -468,8 +501,7 @@ void GangStage::finish_recovery() {
   handle_wired_up(wired_up);
   if (attempts_.has_active_attempt() &&
       attempts_.get_last_attempt().info().state() == proto::ATTEMPT_STATE_LAUNCHING) {
-    fail_attempt(make_infrastructure_failure(
-        {ErrorCode::kAborted, "the leading coordinator changed during the launch"}));
+    fail_attempt(make_interrupted_launch_failure());
   }
   if (attempts_.has_active_attempt() && !are_producers_committed() && !inputs_.are_readable(kAllPartitions)) {
     fail_attempt(make_infrastructure_failure(

@@ -95,8 +95,10 @@ class GangStage final : public StageController {
   void handle_launch_timeout();
   /// Fences the active attempt and counts its failure.
   void fail_attempt(const proto::Failure& failure);
+  /// Fails the job, because its checkpoints may be wrong. The report may come from a fenced attempt.
+  void handle_defective_node(const proto::Failure& failure);
   /// These two fence the active attempt without counting a failure.
-  void fence_uncounted_attempt(const proto::Failure& failure);
+  void fence_uncounted_attempt(proto::Failure failure);
   void replace_straggler(const Finding& straggler);
 
   GangAttempts attempts_{context_, *this, key_};
@@ -111,6 +113,7 @@ class GangStage final : public StageController {
   double ready_time_ = 0;
   proto::Progress progress_;
   std::string stall_description_;
+  bool has_defective_node_ = false;
   AttemptId started_attempt_id_;  ///< A registration has shown that it has passed its start fence.
   std::optional<DeferredCommit> deferred_commit_;
   ScheduledCall commit_timeout_{context_.clock};

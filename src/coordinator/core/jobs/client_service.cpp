@@ -100,6 +100,13 @@ Status ClientService::dispatch_request(Caller caller, const proto::ClientRequest
       return cancel_job(caller, session, {request.cancel_job().job_id()});
     case proto::ClientRequest::kDeleteJobOutput:
       return delete_job_output(caller, session, {request.delete_job_output().job_id()});
+    case proto::ClientRequest::kReleaseWorker:
+      if (!session.principal.is_administrator)
+        return {ErrorCode::kPermissionDenied, "only an administrator may release a worker"};
+      LOCKSTEP_RETURN_IF_ERROR(
+          context_.health_service.release_worker({request.release_worker().worker_id()}));
+      context_.writer.call_when_durable([this, caller] { send_response(caller, {}); });
+      return {};
     case proto::ClientRequest::kGetOutput:
       return get_output(caller, session, request.get_output());
     case proto::ClientRequest::kGetLogs:

@@ -39,7 +39,7 @@ class JobController final : private StageOwner {
   StatefulServiceStage* find_stateful_stage(uint32_t stage_index);
 
   JobId get_job_id() const { return {record_.job_id()}; }
-  const proto::JobRecord& get_record() const { return record_; }
+  const proto::JobRecord& get_record() const override { return record_; }
   bool is_started() const { return is_started_; }
   /// Whether the outcome is decided. The JobTable then makes it durable.
   bool has_ended() const { return end_time_.has_value(); }

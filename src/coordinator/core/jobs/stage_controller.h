@@ -14,6 +14,7 @@ inline constexpr char kRetryWaitReasonPrefix[] = "retrying: ";
 /// The operations of a job that its stages use.
 class StageOwner {
  public:
+  virtual const proto::JobRecord& get_record() const = 0;
   /// The job ends in its next plan, with the first error.
   virtual void fail_job(Status error) = 0;
   /// Sends DefineStage unless the worker's current connection has received it. Returns the size of

@@ -4,6 +4,20 @@
 #include "coordinator/core/records/record_keys.h"
 
 namespace lockstep::coordinator {
+namespace {
+
+/// The reports of all users quarantine a tenth of the workers, and those of one user half as many.
+constexpr size_t kWorkersPerDefectReport = 10;
+constexpr size_t kWorkersPerUserDefectReport = 2 * kWorkersPerDefectReport;
+
+bool can_substitute(const proto::WorkerRecord& substitute, const proto::WorkerRecord& worker) {
+  return substitute.slot_count() > 0 && (substitute.gpu_count() > 0 || worker.gpu_count() == 0) &&
+         std::ranges::all_of(worker.labels(), [&](const std::string& label) {
+           return std::ranges::count(substitute.labels(), label) > 0;
+         });
+}
+
+}  // namespace
 
 HealthService::HealthService(CoreContext& context)
     : context_(context),
@@ -71,6 +85,55 @@ void HealthService::record_full_disk(WorkerId worker_id) {
   context_.health.record_finding({worker_id, proto::WORKER_DEFECT_FAILURE, "its disk is full"},
                                  context_.clock.get_active_time());
   request_evaluation();
+}
+
+Status HealthService::quarantine_defective_worker(WorkerId worker_id, const std::string& user,
+                                                  std::string_view reason) {
+  const std::map<WorkerId, proto::DefectReport>& reports = context_.health.get_defect_reports();
+  if (reports.contains(worker_id)) return {};
+  const Status status = check_defect_report(worker_id, user);
+  if (!status.ok()) {
+    context_.outbox.add_log_line(fmt::format("defect report ignored: worker_id={} reason={:?} limit={:?}",
+                                             worker_id, reason, status.message()));
+    return status;
+  }
+  context_.health.record_defect_report(worker_id, user, reason);
+  publish_changes();
+  return {};
+}
+
+Status HealthService::check_defect_report(WorkerId worker_id, const std::string& user) const {
+  const std::map<WorkerId, proto::DefectReport>& reports = context_.health.get_defect_reports();
+  // A new leader may not yet have heard most workers.
+  std::vector<WorkerId> worker_ids = context_.membership.list_live_workers();
+  std::ranges::copy(context_.membership.list_suspect_workers(), std::back_inserter(worker_ids));
+  const size_t user_report_count =
+      std::ranges::count_if(reports, [&](const auto& entry) { return entry.second.user() == user; });
+  if (user_report_count * kWorkersPerUserDefectReport >= worker_ids.size()) {
+    return make_error(ErrorCode::kResourceExhausted,
+                      "the jobs of user {} have already quarantined {} of {} workers", user,
+                      user_report_count, worker_ids.size());
+  }
+  if (reports.size() * kWorkersPerDefectReport >= worker_ids.size()) {
+    return make_error(ErrorCode::kResourceExhausted, "jobs have already quarantined {} of {} workers",
+                      reports.size(), worker_ids.size());
+  }
+  if (!context_.membership.is_known(worker_id)) return {ErrorCode::kNotFound, "it is unknown"};
+  const proto::WorkerRecord& record = context_.membership.get_record(worker_id);
+  const bool has_substitute = std::ranges::any_of(worker_ids, [&](WorkerId other_id) {
+    return other_id != worker_id && !reports.contains(other_id) &&
+           can_substitute(context_.membership.get_record(other_id), record);
+  });
+  if (has_substitute) return {};
+  return {ErrorCode::kResourceExhausted, "no other worker could run its kind of work"};
+}
+
+Status HealthService::release_worker(WorkerId worker_id) {
+  if (!context_.membership.is_known(worker_id))
+    return make_error(ErrorCode::kNotFound, "worker {} is unknown", worker_id);
+  context_.health.remove_defect_report(worker_id);
+  publish_changes();
+  return {};
 }
 
 void HealthService::request_evaluation() {

@@ -69,6 +69,7 @@ class Membership {
   bool is_live(WorkerId worker_id) const { return workers_.at(worker_id).state == State::kLive; }
   bool is_lost(WorkerId worker_id) const { return workers_.at(worker_id).state == State::kLost; }
   const proto::WorkerAddress& get_address(WorkerId worker_id) const;
+  const proto::WorkerRecord& get_record(WorkerId worker_id) const { return workers_.at(worker_id).record; }
   std::vector<WorkerId> list_suspect_workers() const { return list_workers(State::kSuspect); }
   std::vector<WorkerId> list_live_workers() const { return list_workers(State::kLive); }
 

@@ -74,6 +74,9 @@ bool WorkerService::register_worker(WorkerConnection connection, const proto::Re
 }
 
 void WorkerService::reconcile_gangs(WorkerId worker_id, const proto::RegisterWorker& registration) {
+  for (const proto::GangFailed& report : registration.aborted_gangs()) {
+    if (GangStage* stage = find_gang_stage(report.attempt_id())) stage->handle_failed(report);
+  }
   for (const proto::GangLaunched& gang : registration.gangs()) {
     GangStage* stage = find_gang_stage(gang.attempt_id());
     if (stage != nullptr) stage->handle_launched(worker_id, gang);
