@@ -5,6 +5,7 @@ import io
 import pickle
 import random
 import sys
+from collections.abc import Callable
 from types import FunctionType
 from typing import Any
 
@@ -12,6 +13,7 @@ import cloudpickle
 import numpy as np
 
 Reduction = tuple[Any, ...]
+BufferCallback = Callable[[pickle.PickleBuffer], None] | None
 
 # A copy of one of these objects would not be the one that its module uses.
 _SINGLETON_LOCATIONS = [(random, "_inst"), (np.random.mtrand, "_rand")] + [
@@ -24,8 +26,8 @@ _SINGLETON_LOCATIONS_BY_ID = {id(getattr(*location)): location for location in _
 class Pickler(cloudpickle.CloudPickler):  # type: ignore[misc]
     """Subclasses adapt the reductions of the classes and functions that cannot be imported."""
 
-    def __init__(self, file: io.BytesIO) -> None:
-        super().__init__(file, pickle.HIGHEST_PROTOCOL)
+    def __init__(self, file: io.BytesIO, buffer_callback: BufferCallback = None) -> None:
+        super().__init__(file, pickle.HIGHEST_PROTOCOL, buffer_callback)
 
     def reduce_class(self, value: type, reduction: Reduction) -> Reduction:
         raise NotImplementedError

@@ -5,14 +5,14 @@ import pickle
 import sys
 import threading
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 from types import FunctionType, SimpleNamespace
 from typing import Any
 
 from . import _classes
 from ._namespaces import find_namespace, share_globals
-from ._pickler import DeterministicPickler, DeterministicUnpickler, Pickler, Reduction
+from ._pickler import BufferCallback, DeterministicPickler, DeterministicUnpickler, Pickler, Reduction
 from ._tensors import is_plain_tensor, rebuild_tensor, view_array
 
 _definitions: weakref.WeakKeyDictionary[type, bytes] = weakref.WeakKeyDictionary()
@@ -75,8 +75,14 @@ def _reduce_tensor_storage(storage: Any) -> Reduction:
 class RecordPickler(Pickler):
     """With `is_job_local`, only this job reads the output. `used_classes` receives the script's classes."""
 
-    def __init__(self, file: io.BytesIO, is_job_local: bool, used_classes: dict[type, None] | None) -> None:
-        super().__init__(file)
+    def __init__(
+        self,
+        file: io.BytesIO,
+        is_job_local: bool,
+        used_classes: dict[type, None] | None,
+        buffer_callback: BufferCallback = None,
+    ) -> None:
+        super().__init__(file, buffer_callback)
         self._is_job_local = is_job_local
         self._used_classes = {} if used_classes is None else used_classes
 
@@ -105,8 +111,8 @@ class RecordPickler(Pickler):
 class RecordUnpickler(pickle.Unpickler):
     """Also reads records of format version 1, which hold cloudpickle's own definitions of their classes."""
 
-    def __init__(self, file: io.BytesIO, is_checkpoint: bool) -> None:
-        super().__init__(file)
+    def __init__(self, file: io.BytesIO, is_checkpoint: bool, buffers: Iterable[Any] = ()) -> None:
+        super().__init__(file, buffers=buffers)
         self._is_checkpoint = is_checkpoint
         self._script_classes: set[type] = set()
 

@@ -7,6 +7,7 @@ import signal
 import site
 import sys
 import zipfile
+from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -35,9 +36,9 @@ def _read_version(path: str) -> FileVersion:
     return status.st_ino, status.st_size, status.st_ctime_ns
 
 
-def _find_origin(name: str) -> str | None:
-    specification = importlib.machinery.PathFinder.find_spec(name)
-    return specification.origin if specification else None
+def _find_origin(name: str, search_path: Sequence[str] | None) -> str | None:
+    specification = importlib.machinery.PathFinder.find_spec(name.rpartition(".")[2], search_path)
+    return (specification.origin or "namespace") if specification else None
 
 
 class _LoadedCode:
@@ -48,9 +49,20 @@ class _LoadedCode:
         self._versions: dict[str, FileVersion] = {}
         self._origins: dict[str, str | None] = {}
         self._has_changed = False
+        # The parent package's path for each module that was sought. The interpreter has sought the first two.
+        self._search_paths: dict[str, Sequence[str] | None] = {"sitecustomize": None, "usercustomize": None}
+
+    def find_spec(self, name: str, path: Sequence[str] | None, target: object = None) -> None:
+        """As the first entry of sys.meta_path, it also sees the optional modules whose import fails."""
+        self._search_paths[name] = None if path is None else list(path)
 
     def record_modules(self) -> None:
         files = {name: vars(module).get("__file__") for name, module in _list_modules()}
+        absent_names = self._search_paths.keys() - sys.modules.keys()
+        top_level_names = {name for name, file in files.items() if file and "." not in name}
+        for name in (absent_names | top_level_names) - self._origins.keys():
+            self._origins[name] = _find_origin(name, self._search_paths.get(name))
+        files.update({name: self._origins[name] for name in absent_names})
         mappings = (line.split(maxsplit=5) for line in Path("/proc/self/maps").read_text().splitlines())
         libraries = [fields[5] for fields in mappings if len(fields) == 6 and "x" in fields[1]]
         directories = [*site.getsitepackages(), site.getusersitepackages()]
@@ -59,9 +71,6 @@ class _LoadedCode:
                 version = self._versions[path] = _read_version(path)
                 # It may have changed after its import.
                 self._has_changed |= version is not None and version[2] >= self._start_time_ns
-        for name in files.keys() - self._origins.keys():
-            if files[name] and "." not in name:
-                self._origins[name] = _find_origin(name)
 
     def is_current(self, job_module_names: set[str]) -> bool:
         importlib.invalidate_caches()
@@ -69,7 +78,10 @@ class _LoadedCode:
             not self._has_changed
             and job_module_names.isdisjoint(self._origins)
             and all(_read_version(path) == version for path, version in self._versions.items())
-            and all(_find_origin(name) == origin for name, origin in self._origins.items())
+            and all(
+                _find_origin(name, self._search_paths.get(name)) == origin
+                for name, origin in self._origins.items()
+            )
         )
 
 
@@ -102,7 +114,9 @@ def serve_if_template(archive_name: str) -> None:
         gc.freeze()
         loaded_environment[:] = _native.list_environment()
 
+    sys.meta_path.insert(0, code)
     _native.serve_warm_template(load_libraries, os.fork)
+    sys.meta_path.remove(code)
     job_entries = [entry for entry in _native.list_environment() if entry not in loaded_environment]
     del os.environ[START_TIME_VARIABLE]
     os.environb.update(_parse_environment(job_entries))

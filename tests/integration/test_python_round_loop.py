@@ -171,6 +171,60 @@ def test_swapped_buffers_keep_their_identity():
     assert (state.front[0], state.back[0]) == (4, 0)
 
 
+class Sum:
+    """Derives a value from its argument when it is rebuilt."""
+
+    def __init__(self, values):
+        self.values, self.total = values, values.sum()
+
+    def __reduce__(self):
+        return Sum, (self.values,)
+
+
+def test_initial_object_inside_a_new_object_is_restored_in_place():
+    def run_rounds(state):
+        state.back[:] = 4
+        state.buffers = (Sum(state.back), {"front": state.front})
+        state.alias = state.buffers[1]
+        del state.front, state.back
+
+    state, initial = resume_state(lambda: SimpleNamespace(front=np.zeros(1), back=np.ones(1)), run_rounds)
+    assert state.buffers[0].values is initial.back and state.buffers[1]["front"] is initial.front
+    assert (initial.back[0], state.buffers[0].total) == (4, 4) and state.alias is state.buffers[1]
+
+
+class CountingList(list):
+    total = 0
+
+    def extend(self, values):
+        super().extend(values)
+        self.total += 100
+
+
+class AttributeDictionary(dict):
+    def __init__(self):
+        self.__dict__ = self
+
+
+@pytest.mark.parametrize("base", [list, dict, set, tuple, collections.deque, collections.OrderedDict])
+def test_attributes_of_a_containers_subclass_are_restored(base):
+    subclass = type("Subclass", (base,), {})
+
+    def create_state():
+        state = SimpleNamespace(container=subclass(), history=CountingList(), mirror=AttributeDictionary())
+        state.container.weights = np.zeros(1)
+        return state
+
+    def run_rounds(state):
+        state.container.weights += 2
+        state.container.total = state.history.total = state.mirror.total = 3
+        state.history.append(1)
+
+    state, initial = resume_state(create_state, run_rounds)
+    assert state.container is initial.container and vars(state.container) == {"weights": [2], "total": 3}
+    assert (state.history, state.history.total, state.mirror) == ([1], 3, {"total": 3})
+
+
 @pytest.mark.parametrize(
     "state, message",
     [
@@ -178,6 +232,7 @@ def test_swapped_buffers_keep_their_identity():
         (0, "state is a int, expected a dict"),
         (SlotState(), "state is a SlotState, expected a dict"),
         ({"entry": SlotState()}, "is a SlotState, which cannot be restored in place"),
+        ({"entry": type("SlotList", (list,), {"__slots__": ("total",)})()}, "is a SlotList, which cannot"),
         ({"lines": (line for line in "ab")}, r"state\['lines'\] is a generator, which cannot be"),
     ],
 )

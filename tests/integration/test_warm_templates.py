@@ -12,7 +12,14 @@ from support.cluster import is_process_running, kill_process, wait_until
 from support.python_client import connect_test_module
 
 # It takes the name of a library that templates import.
-LIBRARY_SOURCE = "import os\nimport_pid = os.getpid()\nversion = {}\njob_ids = []\n"
+LIBRARY_SOURCE = """import os
+import_pid = os.getpid()
+job_ids = []
+try:
+    from optional_backend import version
+except ImportError:
+    version = {}
+"""
 
 
 def describe_library(gang, _):
@@ -75,6 +82,16 @@ def test_job_never_sees_an_outdated_library(worker, is_shadowed):
     assert {version for _, version in worker.run_gang()} == {2}
     wait_until(lambda: len(worker.list_template_pids()) == 2)
     assert worker.run_gang() == [(worker.list_template_pids()[1], 2)] * 2
+
+
+def test_job_sees_an_optional_module_that_has_appeared_or_was_repaired(worker):
+    backend_file = worker.library_directory / "optional_backend.py"
+    backend_file.write_text("raise ImportError")
+    assert worker.run_gang()[0][0] != worker.template_pid
+    wait_until(lambda: len(worker.list_template_pids()) == 2)
+    assert worker.run_gang() == [(worker.list_template_pids()[1], 1)] * 2
+    backend_file.write_text("version = 2")
+    assert {version for _, version in worker.run_gang()} == {2}
 
 
 def test_other_environment_or_user_gets_no_template(worker, monkeypatch):

@@ -14,9 +14,13 @@ A `node_barrier` at the start of the body also avoided the last one, but the pro
 
 The tests are in tests/integration/test_python_round_loop.py. `Scan.iterate_rounds` has the same barriers, but no test with a node-shared array.
 
-## Open
+## Two more, and the snapshot's new form
 
-- The attributes of a subclass of `list` are not saved. With `class History(list): total = 0` in the state, `history.total += round_number` gives 26. `get_children` treats subclasses of `dict` alike.
-  Refusing them would also refuse dictionaries whose attributes mirror their entries, so the snapshot needs a second set of children.
-- An initial array inside a new container is restored as a copy. After `state["buffers"] = (back, front)` in each round, the state is right, but a local variable for either array keeps its initial values.
-  The snapshot would have to traverse new containers too.
+- The attributes of a subclass of `list` or `dict` were not saved. With `class History(list): total = 0` in the state, `history.total += round_number` gave 26. They are now saved beside the entries and set after them,
+  because a subclass's `extend` may update them. A container with slots or its own `__setstate__` is refused.
+- An initial array inside a new container was restored as a copy. After `state["buffers"] = (back, front)` in each round, a local variable for either array kept its initial values.
+
+The second could have been fixed by traversing new tuples, lists and dictionaries, but not every new object. The snapshot is now one pickle whose persistent IDs name the initial objects, so pickle's own traversal finds them anywhere.
+An object's content is inside its first ID. It is therefore filled before a new object that refers to it is rebuilt, which matters if that one derives values from it. Arrays stay out of band and are still copied once.
+
+A view that the rounds create of an initial array is still restored as a separate array.

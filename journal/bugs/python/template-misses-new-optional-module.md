@@ -1,7 +1,10 @@
-# A warm template misses an optional module that appears on PYTHONPATH
+# A warm template missed an optional module that appeared on PYTHONPATH
 
-Open. A library of the template has `try: import backend` with a fallback. Run a gang that imports the library, wait for the template, and create `backend.py` in a directory of `PYTHONPATH`.
-The next job is forked from the template and still has the fallback. A job with a new interpreter has the backend.
+Fixed. A library of the template has `try: import backend` with a fallback. After `backend.py` was created in a directory of `PYTHONPATH`, the next job was forked from the template and still had the fallback.
 
-`_LoadedCode` checks the site directories and the modules that were loaded, but no import that failed. Checking every directory of `sys.path` would discard the template whenever a script writes a file beside itself.
-A fix would record the top-level names whose import failed, and check that they still do not resolve. `LOCKSTEP_WARM_TEMPLATES=0` avoids it.
+`_LoadedCode` checked the site directories and the modules that were loaded, but no import that failed. Checking every directory of `sys.path` would discard the template whenever a script writes a file beside itself.
+
+It is now the first entry of `sys.meta_path` while the template imports, and so sees every name that is sought, also by `importlib.util.find_spec`. For a name that is not loaded afterwards, it records where the name resolves
+and that file's version. This also covers a backend whose import raised an error and that was then repaired.
+
+The imports of `lockstep` and NumPy precede the hook. A new optional module of theirs is noticed only in a site directory.
