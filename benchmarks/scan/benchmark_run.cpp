@@ -176,6 +176,10 @@ class WorkloadRun {
     };
     LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo job, wait_for_success(client_, submitted.job_id, observe_job));
     Result<ScanResult> result = read_scan_result(client_, submitted, job);
+    if (result.ok() && !options_.output_path.empty()) {
+      LOCKSTEP_RETURN_IF_ERROR(write_result_files(options_.output_path, *result, "lockstep bench"));
+      scan.scan_to_file_seconds = get_unix_time() - scan.scheduled_end_time;
+    }
     if (replay) {
       LOCKSTEP_ASSIGN_OR_RETURN(scan.replayed_workers, replay->stop());
     }

@@ -23,6 +23,7 @@ struct RunOptions {
   Duration recovery_timeout = kNextVersionTimeout;
   double start_time = 0;  ///< The earliest start of the schedule, in seconds since the Unix epoch.
   std::filesystem::path speed_trace_file;
+  std::filesystem::path output_path;  ///< If it is not empty, each scan's result file replaces this one.
 
   double get_occupancy(const Workload& workload) const {
     return occupancy.value_or(workload.cores_per_worker > 0 ? 0 : load::BackgroundLoadOptions().occupancy);
@@ -36,6 +37,7 @@ struct ScanMeasurement {
   SentScan sent;
   ScanStatus stored;
   std::optional<ScanResult> result;  ///< Its times start at scheduled_end_time.
+  std::optional<double> scan_to_file_seconds;
   std::vector<AttemptMeasurement> attempts;
   std::optional<uint32_t> killed_worker_id;
   std::vector<ReplayedWorker> replayed_workers;  ///< With a speed trace.

@@ -36,6 +36,19 @@ PresetDefinition get_preset_definition(Preset preset) {
             400,
             1400};
   }
+  if (preset == Preset::kWide) {
+    // The positions are 65 pixels apart, so the probe must be wider for neighbouring frames to overlap.
+    return {{.frame_count = 40'000,
+             .detector_shape = {512, 512},
+             .probe_size = 512,
+             .object_size = 13'416,
+             .probe_scale = 4},
+            0.5e9,
+            100,
+            350,
+            8,
+            8};
+  }
   return {{.frame_count = 150'000, .detector_shape = {256, 256}, .probe_size = 256, .object_size = 2828},
           2e9,
           400,

@@ -7,7 +7,7 @@
 
 namespace lockstep::ptycho {
 
-enum class Preset : uint8_t { kSmall, kHost, kFacility, kPinned };
+enum class Preset : uint8_t { kSmall, kHost, kFacility, kPinned, kWide };
 
 enum class Variant : uint8_t {
   kNone,

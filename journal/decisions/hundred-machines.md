@@ -10,3 +10,23 @@
 4. Where does the time of a recovery go before the solver uses retained memory?
 
 `facility --scale 0.25` needs 100 gang machines, and is the smallest size at which the fault targets are defined.
+
+## Result at f279343
+
+100 gang machines with AVX-512, a round trip of 2 ms and a background load of 69%. All runs of a seed and schedule gave the same bits, also after the faults. Seconds after the scan's end:
+
+| Run | Scan to image | Last node has its frames | First round | Rounds | A round in ms: median, 90%, 99% | Cores in the rounds: ranks, kernel, withheld, idle |
+|---|---|---|---|---|---|---|
+| Seed 2001 | 11.2 | 2.0 | 2.4 | 8.2 | 22, 42, 108 | 51%, 13%, 6%, 28% |
+| Seed 2002, three times | 9.8, 10.9, 11.5 | 1.5, 2.2 in the last two | 1.8, 2.5 | 8.6, 8.5 | 22, 42, 151; 22, 39, 180 | 49%, 13%, 7%, 29% |
+| `--object-delay 2`, twice | 10.8, 12.5 | 1.2 in the first | 1.5 | 8.8 | 20, 38, 264 | 47%, 13%, 6%, 31% |
+| `--probe-modes 3` | 28.6 | 1.5 | 2.1 | 25.7 | 68, 117, 341 | 59%, 10%, 6%, 23% |
+| A rank is killed | 13.0 | | | | | |
+| A worker and its ranks are paused | 13.8 | | | | | |
+
+1. The mechanisms work, but **the cores wait again**: 29% of their time is idle, against 8% on 25 machines. The frames need 3.7 s of each core. Rounds above twice the median take 27% of the time.
+   A longer object delay only moves the wait to the probe's sum.
+2. My guess from 25 machines, that packing and merging are the next bottleneck, was wrong at this size. The ranks spend about 6% of the cores outside frames. Half of the kernel's share is the virtual network's tunnel.
+   The profile had no symbols, because the archive strips the programs.
+3. No gang was aborted in nine scans, although the worst machine of a scan lost 45% to 59% of its time. That is too few scans to change the default.
+4. The killed rank was fenced after 32 ms and the paused worker after 1.14 s. The retry then spent 1.2 s on input and set-up.

@@ -50,6 +50,7 @@ class ScanEvaluator {
   Status check_scan(size_t simulation_index, const ScanMeasurement& scan, Report& report) {
     const ScanSimulator& simulator = *simulators_[simulation_index];
     if (scan.result) report = make_scan_report(*scan.result);
+    if (scan.scan_to_file_seconds) report["scan_to_file_seconds"] = *scan.scan_to_file_seconds;
     report["ingest"] = make_ingest_report(workload_, scan, count_lost_frames(simulator, scan));
     LOCKSTEP_RETURN_IF_ERROR(scan.error);
     const bool allows_copies = workload_.socket_type == DetectorSocketType::kPublish;
@@ -165,6 +166,7 @@ Status run_benchmark_command(const GlobalOptions& global, BenchmarkOptions optio
     return make_error(ErrorCode::kInvalidArgument, "--sender-index is {}, but --sender-hosts has {} entries",
                       *index, sender_count);
   }
+  if (!options.run.output_path.empty()) LOCKSTEP_RETURN_IF_ERROR(check_result_paths(options.run.output_path));
   LOCKSTEP_ASSIGN_OR_RETURN(const Simulators simulators, create_simulators(workload));
   options.run.cluster_file = global.cluster_file;
   LOCKSTEP_ASSIGN_OR_RETURN(const RunMeasurement run, run_workload(workload, simulators, options.run));

@@ -10,7 +10,8 @@ void add_workload_options(CLI::App& command, WorkloadOptions& options) {
                     {{"small", Preset::kSmall},
                      {"host", Preset::kHost},
                      {"facility", Preset::kFacility},
-                     {"pinned", Preset::kPinned}},
+                     {"pinned", Preset::kPinned},
+                     {"wide", Preset::kWide}},
                     "The sizes of the scan, the gang and the cluster");
   add_choice_option(
       command, "--variant", options.variant,
@@ -58,6 +59,8 @@ void add_run_options(CLI::App& command, BenchmarkOptions& options) {
 void add_scan_benchmark_options(CLI::App& command, BenchmarkOptions& options) {
   command.add_option("--kill-round", options.run.kill_round, "Destroy one worker of the gang at this round")
       ->check(CLI::Range(1u, kMaximumRoundCount));
+  command.add_option("--output", options.run.output_path,
+                     "Also write this result file, and report scan_to_file_seconds");
   command.add_option("--speed-trace", options.run.speed_trace_file,
                      "Take CPU time from the workers of the preset pinned, as the rows of this CSV file say");
   command.option_defaults()->group("One host, for the rooflines");

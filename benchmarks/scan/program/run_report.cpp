@@ -11,7 +11,7 @@ Report to_report(const std::optional<Value>& value) {
 }  // namespace
 
 Report make_parameter_report(const BenchmarkOptions& options, const Workload& workload) {
-  constexpr const char* kPresetNames[] = {"small", "host", "facility", "pinned"};
+  constexpr const char* kPresetNames[] = {"small", "host", "facility", "pinned", "wide"};
   constexpr const char* kVariantNames[] = {"none", "wide-probe", "spiral"};
   const SimulationOptions& scan = workload.simulations.front();
   const ReconstructionParameters& job = workload.reconstruction.parameters;
