@@ -41,6 +41,8 @@ class Client {
   /// Returns the spans that the job's gangs have recorded so far, as JSON in the Trace Event Format, which
   /// Perfetto opens. Returns kNotFound if the leader has none.
   virtual Result<std::string> read_timeline(JobId job_id) = 0;
+  /// Returns the stage's latest preview of this name, or kNotFound if the leader has none.
+  virtual Result<Preview> read_preview(JobId job_id, StageIndex stage_index, std::string_view name) = 0;
   virtual Result<ClusterInfo> get_cluster() = 0;
 
   /// Reads the committed output of a stage with is_output, in partition order. All of it comes from one

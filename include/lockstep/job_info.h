@@ -134,6 +134,13 @@ struct LogPage {
   bool is_complete = false;  ///< The job has ended, and no more output follows.
 };
 
+/// An image of StageContext::publish_preview.
+struct Preview {
+  uint32_t height = 0;
+  uint32_t width = 0;
+  std::string pixels;  ///< Row-major, one byte each.
+};
+
 struct CoordinatorInfo {
   std::string address;
   uint32_t pid = 0;

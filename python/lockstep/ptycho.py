@@ -11,6 +11,7 @@ import numpy as np
 from . import _ptycho
 from .__main__ import make_command_environment
 from ._ptycho_frames import FrameList
+from ._ptycho_progress import ScanProgress, read_scan_progress
 from ._ptycho_results import Result, load_result, load_results
 from ._ptycho_scan import Frame, Geometry, Scan, Solution
 from ._ptycho_stages import open_scan
@@ -26,6 +27,7 @@ __all__ = [
     "Pipeline",
     "Result",
     "Scan",
+    "ScanProgress",
     "Solution",
     "StoredScan",
     "load_result",
@@ -116,23 +118,70 @@ class Pipeline:
         status = _run_pipeline_command(self._client, "status", self.name, "--limit=0")
         while True:
             for scan in status["scans"]:
-                version = (_identify_scan(scan), scan["version"], scan["state"])
+                version = _identify_version(scan)
                 if scan["state"] in FINAL_SCAN_STATES and version not in seen_versions:
                     seen_versions.add(version)
                     yield scan | {"metadata": self._read_metadata(scan["name"])}
                     deadline = time.monotonic() + timeout_seconds
-            if status["state"] == "stopped":
-                if status["error"]:
-                    raise LockstepError(status["error"])
+            if _has_stopped(status):
                 return
             if time.monotonic() >= deadline:
                 raise DeadlineExceededError(f"no scan of {self.name} finished within {timeout_seconds} s")
             time.sleep(POLL_INTERVAL_SECONDS)
             status = self._read_next_status(status["scans"])
 
+    def watch_progress(self, timeout_seconds: float = float("inf")) -> Iterator[ScanProgress]:
+        """Yield the progress of each unfinished scan whenever it changes, until the pipeline stops.
+
+        The last progress of a scan has its final state. Scans that finished before the call are omitted.
+        Raise DeadlineExceededError if nothing changes for `timeout_seconds`.
+        """
+        status = self.get_status()
+        finished_scans = [scan for scan in status["scans"] if scan["state"] in FINAL_SCAN_STATES]
+        return self._iterate_progress(status, set(map(_identify_version, finished_scans)), timeout_seconds)
+
+    def abort_scan(self, scan_name: str | None = None) -> str:
+        """Stop the reconstruction of a scan, by default the newest one, and return the scan's name.
+
+        The scan fails, but all its frames and positions are stored, also those that have yet to arrive.
+        """
+        if scan_name is None:
+            scans = self.get_status()["scans"]
+            if not scans:
+                raise NotFoundError(f"the pipeline {self.name} has no scan")
+            scan_name = scans[-1]["name"]
+        return str(_run_pipeline_command(self._client, "abort", scan_name)["scan"])
+
     def stop(self) -> None:
         """Stop receiving, and return when the received scans have finished."""
         _run_pipeline_command(self._client, "stop", self.name)
+
+    def _iterate_progress(
+        self, status: dict[str, Any], finished_versions: set[tuple[object, ...]], timeout_seconds: float
+    ) -> Iterator[ScanProgress]:
+        summaries: dict[str, tuple[object, ...]] = {}
+        deadline = time.monotonic() + timeout_seconds
+        start_time = min((scan["creation_time"] for scan in status["scans"]), default=0)
+        while True:
+            for scan in status["scans"]:
+                if _identify_version(scan) in finished_versions or scan["creation_time"] < start_time:
+                    continue
+                progress = read_scan_progress(self._client, scan)
+                summary = scan["job_id"], scan["state"], scan["frame_count"], progress.completed_round_count
+                if summaries.get(scan["name"]) == summary:
+                    continue
+                summaries[scan["name"]] = summary
+                if scan["state"] in FINAL_SCAN_STATES:
+                    finished_versions.add(_identify_version(scan))
+                    del summaries[scan["name"]]
+                yield progress
+                deadline = time.monotonic() + timeout_seconds
+            if _has_stopped(status):
+                return
+            if time.monotonic() >= deadline:
+                raise DeadlineExceededError(f"no scan of {self.name} progressed within {timeout_seconds} s")
+            time.sleep(POLL_INTERVAL_SECONDS)
+            status = self._read_next_status(status["scans"])
 
     def _read_next_status(self, previous_scans: list[dict[str, Any]]) -> dict[str, Any]:
         """Return a status that omits no scan that is newer than `previous_scans`, or unfinished in them."""
@@ -159,6 +208,17 @@ def start_pipeline(client: Client, definition_path: PathLike) -> Pipeline:
 def _identify_scan(scan: dict[str, Any]) -> tuple[str, float]:
     """A new scan can have the name of a deleted one."""
     return scan["name"], scan["creation_time"]
+
+
+def _identify_version(scan: dict[str, Any]) -> tuple[object, ...]:
+    return _identify_scan(scan), scan["version"], scan["state"]
+
+
+def _has_stopped(status: dict[str, Any]) -> bool:
+    """Raise the error of a pipeline that has stopped with one."""
+    if status["state"] == "stopped" and status["error"]:
+        raise LockstepError(status["error"])
+    return bool(status["state"] == "stopped")
 
 
 def _run_pipeline_command(client: Client, command: str, *operands: str) -> dict[str, Any]:

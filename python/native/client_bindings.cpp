@@ -56,6 +56,7 @@ void bind_client(py::module_& module) {
       .def("cancel_job", wrap_method(&Client::cancel_job))
       .def("delete_job_output", wrap_method(&Client::delete_job_output))
       .def("read_logs", wrap_method(&Client::read_logs))
+      .def("read_preview", wrap_method(&Client::read_preview))
       .def("get_cluster", wrap_method(&Client::get_cluster))
       .def("open_output", wrap_method(&Client::open_output), keeps_client)
       .def("open_dataset", wrap_method(&Client::open_dataset), keeps_client)

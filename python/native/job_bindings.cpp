@@ -127,6 +127,10 @@ void bind_snapshots(py::module_& module) {
       .def_readonly("chunks", &LogPage::chunks)
       .def_readonly("next_cursor", &LogPage::next_cursor)
       .def_readonly("is_complete", &LogPage::is_complete);
+  py::class_<Preview>(module, "Preview")
+      .def_readonly("height", &Preview::height)
+      .def_readonly("width", &Preview::width)
+      .def_property_readonly("pixels", [](const Preview& preview) { return py::bytes(preview.pixels); });
   py::class_<CoordinatorInfo>(module, "CoordinatorInfo")
       .def_readonly("address", &CoordinatorInfo::address)
       .def_readonly("pid", &CoordinatorInfo::pid)

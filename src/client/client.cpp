@@ -142,6 +142,15 @@ class ClusterClient final : public Client, public ProcessBound<ClusterClient> {
     }
   }
 
+  Result<Preview> read_preview(JobId job_id, StageIndex stage_index, std::string_view name) override {
+    proto::ClientRequest request;
+    request.mutable_get_preview()->set_job_id(job_id.value);
+    request.mutable_get_preview()->set_stage_index(stage_index.value);
+    request.mutable_get_preview()->set_name(std::string(name));
+    LOCKSTEP_ASSIGN_OR_RETURN(const proto::ClientResponse response, call_coordinator(request));
+    return Preview{response.preview().height(), response.preview().width(), response.preview().pixels()};
+  }
+
   Result<ClusterInfo> get_cluster() override {
     proto::ClientRequest request;
     request.mutable_get_cluster();

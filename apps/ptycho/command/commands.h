@@ -49,6 +49,7 @@ Status run_pipeline_start_command(const GlobalOptions& global, const PipelineCom
 Status run_pipeline_update_command(const GlobalOptions& global, const PipelineCommandOptions& options);
 Status run_pipeline_status_command(const GlobalOptions& global, const PipelineCommandOptions& options);
 Status run_pipeline_stop_command(const GlobalOptions& global, const PipelineCommandOptions& options);
+Status run_pipeline_abort_command(const GlobalOptions& global, const PipelineCommandOptions& options);
 Status run_pipeline_explain_command(const GlobalOptions& global, const PipelineCommandOptions& options);
 Status run_pipeline_export_command(const GlobalOptions& global, const PipelineCommandOptions& options);
 Status run_pipeline_delete_command(const GlobalOptions& global, const PipelineCommandOptions& options);

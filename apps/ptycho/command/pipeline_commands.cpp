@@ -5,6 +5,7 @@
 #include "ptycho/command/report.h"
 #include "ptycho/job/scan_export.h"
 #include "ptycho/pipeline/pipeline_job.h"
+#include "ptycho/pipeline/scan_abort.h"
 #include "ptycho/pipeline/scan_retention.h"
 
 namespace lockstep::ptycho {
@@ -207,6 +208,15 @@ Status run_pipeline_stop_command(const GlobalOptions& global, const PipelineComm
            (state.controller.is_drained && !state.controller.unreachable_gateway_ids.empty());
   }));
   return run_pipeline_status_command(global, options);
+}
+
+Status run_pipeline_abort_command(const GlobalOptions& global, const PipelineCommandOptions& options) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto client, connect_client(global));
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::string name, resolve_scan_name(*client, options.target));
+  LOCKSTEP_ASSIGN_OR_RETURN(const ScanStatus scan, read_scan_status(*client, name));
+  LOCKSTEP_RETURN_IF_ERROR(abort_scan(*client, scan));
+  print_report(global, {{"scan", name}});
+  return {};
 }
 
 Status run_pipeline_explain_command(const GlobalOptions& global, const PipelineCommandOptions& options) {

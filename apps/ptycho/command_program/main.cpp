@@ -49,6 +49,8 @@ void add_pipeline_commands(CommandLine& command_line) {
               "Apply a changed TOML file to a running pipeline");
   add_command("status", "name", run_pipeline_status_command, "List a pipeline's gateways and scans");
   add_command("stop", "name", run_pipeline_stop_command, "Stop receiving, and finish the received scans");
+  add_command("abort", "scan", run_pipeline_abort_command,
+              "Stop the reconstruction of a scan, and keep its frames");
   add_command("explain", "scan", run_pipeline_explain_command, "Show where the time of a scan went");
   add_command("export", "scan", run_pipeline_export_command,
               "Write the result or the frames of a stored scan");

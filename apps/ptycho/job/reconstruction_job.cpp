@@ -144,7 +144,7 @@ Result<ReconstructionJob> make_reconstruction_job(Client& client, const StoredSc
   LOCKSTEP_RETURN_IF_ERROR(validate_solver_parameters(parameters));
 
   const Program program{.executable = options.solver_program};
-  Job job{.name = "reconstruct " + scan.get_name(),
+  Job job{.name = make_reconstruction_job_name(scan.get_name()),
           .priority = options.parameters.priority,
           .required_labels = options.labels};
   LOCKSTEP_ASSIGN_OR_RETURN(const StageIndex tiles, add_filter_stages(job, scan, plan, options, program));

@@ -37,6 +37,10 @@ struct ReconstructionJob {
   Settings settings;  ///< Those of the options, and the values that the scan and the cluster supplied.
 };
 
+inline std::string make_reconstruction_job_name(const std::string& scan_name) {
+  return "reconstruct " + scan_name;
+}
+
 /// Returns kInvalidArgument if the gang exceeds the cluster. Call it before a scan that cannot be repeated.
 Status check_rank_count(Client& client, const ReconstructionOptions& options);
 

@@ -5,6 +5,7 @@
 #include "ptycho/job/job_monitor.h"
 #include "ptycho/job/scan_settings.h"
 #include "ptycho/pipeline/live_scan.h"
+#include "ptycho/pipeline/scan_abort.h"
 #include "ptycho/pipeline/scan_positions.h"
 #include "ptycho/pipeline/series_position_file.h"
 #include "ptycho/positions/position_source.h"
@@ -45,6 +46,8 @@ Status wait_for_job(Client& client, const ScanStatus& status, Outcome& outcome) 
     LOCKSTEP_RETURN_IF_ERROR(preparer.update_connections(client, job));
   }
   if (job.state == JobState::kSucceeded) return {};
+  LOCKSTEP_ASSIGN_OR_RETURN(const bool is_aborted, is_scan_aborted(client, status.name));
+  if (is_aborted) return {ErrorCode::kCancelled, kAbortedScanError};
   // The lost data may be the job's own program, probe or checkpoint, as after a restore from a backup.
   constexpr uint32_t kMaximumDataLossRetryCount = 2;
   outcome.is_job_retryable =
@@ -244,7 +247,8 @@ Status ScanOperations::submit_job(const Operation& operation, Outcome& outcome) 
   solver.inputs = {solver.inputs.front(),
                    {.source = StreamSource{scan.get_probe_name()}, .is_broadcast = true}};
   LOCKSTEP_ASSIGN_OR_RETURN(outcome.job_id, client_.submit_job(reconstruction.job));
-  return {};
+  LOCKSTEP_ASSIGN_OR_RETURN(const bool is_aborted, is_scan_aborted(client_, operation.scan.name));
+  return is_aborted ? client_.cancel_job(outcome.job_id) : Status();
 }
 
 Status ScanOperations::start_solver(const ScanStatus& status, const std::string& last_solved_name,

@@ -126,6 +126,15 @@ Status ClientService::dispatch_request(Caller caller, const proto::ClientRequest
           jobs_.get_timeline_store().read_page(job_id, request.get_timeline().cursor());
       break;
     }
+    case proto::ClientRequest::kGetPreview: {
+      const proto::GetPreview& preview = request.get_preview();
+      LOCKSTEP_RETURN_IF_ERROR(jobs_.check_access(session.principal, {preview.job_id()}));
+      const auto image =
+          jobs_.get_telemetry({preview.job_id()})[preview.stage_index()].previews[preview.name()].image;
+      if (!image) return make_error(ErrorCode::kNotFound, "the stage has no preview of this name");
+      *response.mutable_preview() = *image;
+      break;
+    }
     case proto::ClientRequest::kListJobs:
       *response.mutable_jobs() = jobs_.list_jobs(session.principal, std::numeric_limits<size_t>::max());
       break;
