@@ -51,7 +51,7 @@ def test_backlog_is_solved_in_order_with_slots_for_one_gang(start_detector, star
         detector.send_series(series_number)
     jobs = [pipeline.cluster.get_job(scan["job_id"]) for scan in pipeline.wait_for_scans(5)]
     attempts = [job["stages"][-1]["attempts"][-1] for job in jobs]
-    times = [attempt[key] for attempt in attempts for key in ("allocation_time", "end_time")]
+    times = [attempt[key] for attempt in attempts for key in ("slot_time", "end_time")]
     assert times == sorted(times)
 
 

@@ -158,7 +158,7 @@ std::vector<OwnedInputRecord> make_rank_frames(uint32_t rank) {
     encode_frame_record(index, {static_cast<double>(index % 7), static_cast<double>(index % 11)}, {16, 16},
                         std::vector<uint16_t>(256, index + 1), record);
     const ByteSpan bytes = to_bytes(record);
-    frames.push_back({.bytes = {bytes.begin(), bytes.end()}, .record_index = 2 * index});
+    frames.push_back({.bytes = {bytes.begin(), bytes.end()}});
     frames.back().view = parse_input_record(frames.back().bytes).value();
   }
   return frames;
@@ -171,19 +171,16 @@ TEST(FrameExchangeTest, GivesEveryFrameIntactToEachOfItsHolders) {
   std::vector<WorkGroup> groups;
   const Status status = run_thread_gang({2, 1, 3}, [&](Communicator& communicator) -> Status {
     const float own_count = std::array{10.0f, 35.0f, 15.0f}[communicator.node_index()];
-    const ExchangeOptions options{{}, {6, 10}, {16, 16}, /*holder_count=*/2, {own_count}};
-    LOCKSTEP_ASSIGN_OR_RETURN(
-        auto exchange,
-        FrameExchange::start(communicator, make_rank_frames(communicator.rank()), 120, options));
-    LOCKSTEP_ASSIGN_OR_RETURN(const NodeShare share, exchange.receive_share());
+    const ExchangeOptions options{{{}, {6, 10}}, {16, 16}, /*holder_count=*/2, {own_count}};
+    LOCKSTEP_ASSIGN_OR_RETURN(const NodeShare share,
+                              exchange_frames(communicator, make_rank_frames(communicator.rank()), options));
     EXPECT_EQ(std::ranges::count(share.frames, true, &ReceivedFrame::is_own), own_count);
     const std::scoped_lock lock(mutex);
     groups.assign(share.groups.begin(), share.groups.end());
-    for (const auto& [record_index, item_id, is_own, frame] : share.frames) {
+    for (const auto& [item_id, is_own, frame, arrival_index] : share.frames) {
       std::vector<NonzeroPixel> pixels;
       LOCKSTEP_RETURN_IF_ERROR(decode_nonzero_pixels(frame, pixels));
       EXPECT_EQ(pixels.at(255).intensity, frame.frame_index + 1);
-      EXPECT_EQ(record_index, 2 * frame.frame_index);
       if (communicator.local_rank() > 0) continue;
       indices_by_item[item_id].push_back(frame.frame_index);
       if (is_own) own_indices.push_back(frame.frame_index);

@@ -225,6 +225,7 @@ TEST_P(ReproducibilityTest, GivesTheSameBitsForEveryPlacementModeAndRecordOrder)
   }
 }
 
+// NEW
 TEST_P(ReproducibilityTest, GivesTheSameBitsAfterARestoreAtEveryRoundOnOtherNodes) {
   parameters_.checkpoint_interval = 1;
   const SolverResult expected = run_gang({1, 2, 1}, parameters_).value();

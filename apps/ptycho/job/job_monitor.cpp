@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <thread>
 
 namespace lockstep::ptycho {
@@ -16,8 +17,10 @@ bool is_terminal() { return ::isatty(STDERR_FILENO) != 0; }
 
 std::string describe_progress(const JobInfo& job) {
   const StageInfo& solver = job.stages.back();
+  const bool has_run =
+      std::ranges::any_of(solver.attempts, [](const AttemptInfo& attempt) { return attempt.slot_time > 0; });
   for (const StageInfo& stage : job.stages) {
-    if (!solver.attempts.empty() || &stage == &solver || stage.state == JobState::kSucceeded) continue;
+    if (has_run || &stage == &solver || stage.state == JobState::kSucceeded) continue;
     return fmt::format("job {}: {} has finished {} of {} tasks", job.job_id, stage.name,
                        stage.succeeded_task_count, stage.process_count);
   }

@@ -10,6 +10,7 @@
 #include "ptycho/formats/input_error.h"
 #include "ptycho/job/rank_range.h"
 #include "ptycho/records/input_records.h"
+#include "ptycho/records/scan_plan.h"
 #include "ptycho/stages/beam_stages.h"
 #include "ptycho/stages/filter_stage.h"
 #include "ptycho/stages/position_checks.h"
@@ -60,21 +61,21 @@ Result<StageIndex> add_filter_stages(Job& job, const StoredScan& scan, const Fil
   if (!options.parameters.geometry.beam_center &&
       (!plan.metadata.beam_center || plan.metadata.is_beam_center_inferred))
     inputs.push_back({.source = add_beam_stages(job, scan, program), .is_broadcast = true});
+  const uint32_t partition_count = ScanPlan{.grid = plan.grid}.get_partition_count();
   const bool has_positions = !plan.positions.empty();
   LOCKSTEP_ASSIGN_OR_RETURN(
       Stage filter_stage,
-      apply_user_filter(options.user_code,
-                        {.program = program,
-                         .function = kFilterFunctionName,
-                         .inputs = std::move(inputs),
-                         .output_partition_count = has_positions ? plan.grid.get_partition_count() : 0}));
+      apply_user_filter(options.user_code, {.program = program,
+                                            .function = kFilterFunctionName,
+                                            .inputs = std::move(inputs),
+                                            .output_partition_count = has_positions ? partition_count : 0}));
   const StageIndex filter = job.add_stage(std::move(filter_stage));
   if (has_positions) return filter;
   return job.add_stage(
       {.program = program,
        .function = kJoinFunctionName,
        .inputs = {{filter}, {.source = StreamSource{scan.get_description_name()}, .is_broadcast = true}},
-       .output_partition_count = plan.grid.get_partition_count()});
+       .output_partition_count = partition_count});
 }
 
 Settings complete_settings(Settings settings, const FilterPlan& plan, uint32_t rank_count) {
@@ -121,7 +122,7 @@ Status check_position_count(const ScanDescription& description) {
 
 Result<ReconstructionJob> make_reconstruction_job(Client& client, const StoredScan& scan,
                                                   const ScanDescription& description,
-                                                  const ReconstructionOptions& options) {
+                                                  const ReconstructionOptions& options, bool defers_probe) {
   RankRange ranks{.maximum = options.parameters.rank_count};
   if (ranks.maximum == 0) {
     LOCKSTEP_ASSIGN_OR_RETURN(const ClusterInfo cluster, client.get_cluster());
@@ -148,9 +149,14 @@ Result<ReconstructionJob> make_reconstruction_job(Client& client, const StoredSc
           .priority = options.parameters.priority,
           .required_labels = options.labels};
   LOCKSTEP_ASSIGN_OR_RETURN(const StageIndex tiles, add_filter_stages(job, scan, plan, options, program));
-  std::vector<Input> inputs{{tiles}};
-  if (probe)
-    inputs.push_back({.source = UploadedDataset{{{encode_probe_record(*probe)}}}, .is_broadcast = true});
+  UploadedDataset probe_records;
+  probe_records.partitions.resize(1);
+  if (probe) probe_records.partitions[0].push_back(encode_probe_record(*probe));
+  const ScanPlan scan_plan{geometry.frame_shape, plan.grid, defers_probe, plan.positions};
+  std::vector<Input> inputs{
+      {.source = tiles, .is_batched = true},
+      {.source = std::move(probe_records), .is_broadcast = true},
+      {.source = UploadedDataset{{{encode_scan_plan(scan_plan)}}}, .is_broadcast = true}};
   job.add_stage({.kind = StageKind::kGang,
                  .program = program,
                  .function = kSolverFunctionName,
@@ -161,7 +167,8 @@ Result<ReconstructionJob> make_reconstruction_job(Client& client, const StoredSc
                  .reserves_slots = true,
                  .minimum_rank_count = std::min(options.parameters.minimum_rank_count, rank_count),
                  .replaces_stragglers = parameters.checkpoint_interval > 0,
-                 .rank_resources = options.parameters.rank_resources});
+                 .rank_resources = options.parameters.rank_resources,
+                 .defers_slots = true});
   Stage& solver = job.stages.back();
   if (ranks.minimum > 0) {
     solver.minimum_initial_rank_count =

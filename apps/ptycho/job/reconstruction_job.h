@@ -48,9 +48,11 @@ Status check_rank_count(Client& client, const ReconstructionOptions& options);
 Status check_position_count(const ScanDescription& description);
 
 /// The job runs while the scan is written. If `description` has no translations, the job reads them from the
-/// scan's description once that is sealed.
+/// scan's description once that is sealed. With `defers_probe`, the caller replaces the probe's input by a
+/// stream.
 Result<ReconstructionJob> make_reconstruction_job(Client& client, const StoredScan& scan,
                                                   const ScanDescription& description,
-                                                  const ReconstructionOptions& options);
+                                                  const ReconstructionOptions& options,
+                                                  bool defers_probe = false);
 
 }  // namespace lockstep::ptycho

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "ptycho/formats/files/result_file.h"
 #include "ptycho/formats/files/result_picture.h"
 #include "ptycho/job/stored_scan.h"
@@ -17,16 +19,21 @@ PhaseSeconds compute_phase_seconds(const ScanResult& result, const StageInfo& so
     time = std::max(phase_start_time, std::min(time, read_time));
     phases.emplace_back(std::move(name), time - std::exchange(phase_start_time, time));
   };
-  const AttemptInfo& first = solver.attempts.front();
   const AttemptInfo& last = solver.attempts.back();
+  const AttemptInfo& first = *std::ranges::find_if(solver.attempts, [&](const AttemptInfo& attempt) {
+    return attempt.slot_time > 0 || &attempt == &last;
+  });
+  const bool has_loaded = first.slot_time > first.allocation_time && !first.awaited_job_id;
   end_phase("drain", result.scan.seal_time);
-  end_phase("filter", result.scan.is_queued ? 0 : first.ready_time);
-  end_phase("queue", first.allocation_time);
-  end_phase("failed_attempts", last.allocation_time);
-  end_phase("wire_up", last.allocation_time + last.wire_up_seconds);
+  end_phase("filter", result.scan.is_queued ? 0 : has_loaded ? first.slot_time : first.ready_time);
+  end_phase("queue", first.slot_time);
+  end_phase("failed_attempts", last.slot_time);
+  // The solver's times count from its start, which may precede the end of the scan.
+  double solver_time = last.allocation_time + last.wire_up_seconds;
+  end_phase("wire_up", solver_time);
   for (const char* name : {"input", "setup", "compute", "collectives", "checkpoint"}) {
     const auto entry = result.solution.phase_seconds.find(name);
-    if (entry != result.solution.phase_seconds.end()) end_phase(name, phase_start_time + entry->second);
+    if (entry != result.solution.phase_seconds.end()) end_phase(name, solver_time += entry->second);
   }
   end_phase("commit", last.end_time);
   end_phase("read", read_time);

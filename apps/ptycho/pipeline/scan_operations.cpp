@@ -9,6 +9,7 @@
 #include "ptycho/pipeline/scan_positions.h"
 #include "ptycho/pipeline/series_position_file.h"
 #include "ptycho/positions/position_source.h"
+#include "ptycho/records/scan_plan.h"
 
 namespace lockstep::ptycho {
 namespace {
@@ -224,8 +225,9 @@ Status ScanOperations::submit_job(const Operation& operation, Outcome& outcome) 
   LOCKSTEP_ASSIGN_OR_RETURN(const ScanDescription description,
                             read_job_description(operation.scan, *options, outcome));
   std::unique_lock lock(get_hdf5_mutex());
-  LOCKSTEP_ASSIGN_OR_RETURN(ReconstructionJob reconstruction,
-                            make_reconstruction_job(client_, scan, description, options->reconstruction));
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      ReconstructionJob reconstruction,
+      make_reconstruction_job(client_, scan, description, options->reconstruction, options->reuses_probe));
   lock.unlock();
   for (const std::string key : kMetadataSettingKeys) {
     if (!description.assumed_metadata || options->reconstruction.settings.contains(key)) continue;
@@ -234,18 +236,17 @@ Status ScanOperations::submit_job(const Operation& operation, Outcome& outcome) 
   }
   LOCKSTEP_RETURN_IF_ERROR(ignore_sealed_stream(scan.append_description_record(
       encode_geometry_record(reconstruction.geometry, reconstruction.settings), labels_)));
-  LOCKSTEP_RETURN_IF_ERROR(
-      ignore_sealed_stream(scan.store_initial_probe(reconstruction.initial_probe, labels_)));
+  LOCKSTEP_RETURN_IF_ERROR(ignore_sealed_stream(scan.store_initial_probe(
+      options->reuses_probe ? reconstruction.initial_probe : std::nullopt, labels_)));
   reconstruction.job.submission_key = fmt::format("{}@{}", scan.get_name(), stream.creation_time);
   if (operation.scan.retry_count > 0)
     reconstruction.job.submission_key += fmt::format("/{}", operation.scan.retry_count);
   Stage& solver = reconstruction.job.stages.back();
-  // start_solver seals the probe at the scan's turn. Until then, an earlier scan may need the slots.
-  solver.defers_reservation = true;
   solver.saved_name = scan.get_result_name();
   solver.permits_repartitioning = true;
-  solver.inputs = {solver.inputs.front(),
-                   {.source = StreamSource{scan.get_probe_name()}, .is_broadcast = true}};
+  // The gang loads at once, but takes its slots only after start_solver has sealed this input.
+  const Input probe{.source = StreamSource{scan.get_probe_name()}, .is_broadcast = true, .is_batched = true};
+  (options->reuses_probe ? solver.inputs[kProbeInputIndex] : solver.inputs.emplace_back()) = probe;
   LOCKSTEP_ASSIGN_OR_RETURN(outcome.job_id, client_.submit_job(reconstruction.job));
   LOCKSTEP_ASSIGN_OR_RETURN(const bool is_aborted, is_scan_aborted(client_, operation.scan.name));
   return is_aborted ? client_.cancel_job(outcome.job_id) : Status();

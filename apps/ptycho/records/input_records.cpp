@@ -190,15 +190,13 @@ Result<InputRecord> parse_input_record(ByteSpan record) {
   InputRecord parsed;
   FieldReader reader(record);
   reader.read_values(parsed.kind, parsed.frame_index);
-  const bool is_frame =
-      parsed.kind == InputRecordKind::kCountFrame || parsed.kind == InputRecordKind::kIntensityFrame;
-  if (is_frame) reader.read_values(parsed.position, parsed.shape);
+  if (parsed.is_frame()) reader.read_values(parsed.position, parsed.shape);
   if (parsed.kind == InputRecordKind::kBeamCenter) reader.read_values(parsed.position);
   LOCKSTEP_RETURN_IF_ERROR(reader.get_status("solver's input record"));
   parsed.payload = reader.get_remaining_bytes();
   if (parsed.kind == InputRecordKind::kRejection || parsed.kind == InputRecordKind::kBeamCenter)
     return parsed;
-  if (!is_frame) {
+  if (!parsed.is_frame()) {
     return make_error(ErrorCode::kInvalidArgument, "the solver's input record has the unknown kind {}",
                       static_cast<int>(parsed.kind));
   }

@@ -38,8 +38,7 @@ void set_frame_record_position(Position position, std::string& record);
 /// Returns the record of a frame that the filter rejected. `reason` is a short name such as "blank".
 std::string encode_rejection_record(uint64_t frame_index, std::string_view reason);
 
-/// Returns the record that passes the detector pixel `beam_center` on to the result. It belongs in the last
-/// partition, where it sorts after all frames.
+/// Returns the record that passes the detector pixel `beam_center` on to the result.
 std::string encode_beam_center_record(Position beam_center);
 
 /// Returns the record of an initial probe. Its scale is arbitrary.
@@ -60,6 +59,10 @@ struct InputRecord {
   Position position;
   FrameShape shape;
   ByteSpan payload;  ///< The compressed pixels, or the reason of a rejection.
+
+  bool is_frame() const {
+    return kind == InputRecordKind::kCountFrame || kind == InputRecordKind::kIntensityFrame;
+  }
 };
 
 Result<InputRecord> parse_input_record(ByteSpan record);

@@ -7,9 +7,11 @@ namespace lockstep::ptycho {
 
 /// The function of the solver stage.
 ///   Parameters: encode_solver_parameters.
-///   Input 0: frame and rejection records (input_records.h) in any order, duplicates included. A frame is
-///     in the partition that TileGrid gives for its position; a rejection may be in any partition.
-///   Input 1 (optional, broadcast): at most one probe record. Without one, the probe is estimated.
+///   Input 0 (may be batched): frame and rejection records (input_records.h) in any order, duplicates
+///   included,
+///     in the partitions that the plan gives.
+///   Input 1 (broadcast): at most one probe record. Without one, the probe is estimated.
+///   Input 2 (broadcast): encode_scan_plan.
 ///   Output: records for read_solver_result.
 /// The result depends only on the set of input records and on the parameters.
 Status run_solver(Gang& gang);

@@ -15,15 +15,17 @@ namespace {
 /// Gives the solver's input `record` its position, and writes it to the partition of that position.
 Status write_to_tile(Task& task, const FilterPlan& plan, std::string& record) {
   LOCKSTEP_ASSIGN_OR_RETURN(const InputRecord parsed, parse_input_record(to_bytes(record)));
+  const uint32_t last_partition_index = plan.grid.get_partition_count();
   if (parsed.kind == InputRecordKind::kBeamCenter)
-    return task.write_record(plan.grid.get_partition_count() - 1, to_bytes(record));
+    return task.write_record(last_partition_index, to_bytes(record));
   if (parsed.frame_index >= plan.positions.size() || std::isnan(plan.positions[parsed.frame_index].row)) {
-    return task.write_record(parsed.frame_index % plan.grid.get_partition_count(),
-                             to_bytes(encode_rejection_record(parsed.frame_index, "no_position")));
+    record = encode_rejection_record(parsed.frame_index, "no_position");
+  } else if (parsed.is_frame()) {
+    const Position position = plan.positions[parsed.frame_index];
+    set_frame_record_position(position, record);
+    return task.write_record(plan.grid.get_partition_index(position), to_bytes(record));
   }
-  const Position position = plan.positions[parsed.frame_index];
-  if (parsed.kind != InputRecordKind::kRejection) set_frame_record_position(position, record);
-  return task.write_record(plan.grid.get_partition_index(position), to_bytes(record));
+  return task.write_record(last_partition_index, to_bytes(record));
 }
 
 Status write_filtered_record(Task& task, const FilterPlan& plan, std::string& record) {

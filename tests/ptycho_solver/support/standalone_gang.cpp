@@ -1,9 +1,12 @@
 #include "ptycho_solver/support/standalone_gang.h"
 
+#include <cmath>
 #include <deque>
 #include <fstream>
 
 #include "common/file.h"
+#include "ptycho/records/input_records.h"
+#include "ptycho/records/scan_plan.h"
 #include "ptycho/records/serialization.h"
 #include "ptycho/solver/solver.h"
 #include "runtime/tile_grid.h"
@@ -68,41 +71,83 @@ Status decode_rows(std::string_view encoded, std::span<const ArrayPatch> patches
   return {};
 }
 
+/// The input that the filter and the job would make of a stage's frames.
+struct BatchedInput {
+  static constexpr size_t kBatchCount = 3;
+
+  explicit BatchedInput(const StandaloneStage& stage) {
+    std::vector<std::pair<ByteSpan, InputRecord>> records;
+    ScanPlan plan{.frame_shape = {1, 1}};
+    for (const std::vector<std::string>& partition : stage.inputs[kFrameInputIndex].partitions) {
+      for (const std::string& record : partition) {
+        const InputRecord view = parse_input_record(to_bytes(record)).value();
+        records.emplace_back(to_bytes(record), view);
+        if (!view.is_frame()) continue;
+        if (plan.positions.empty()) plan.frame_shape = view.shape;
+        plan.positions.resize(std::max<size_t>(plan.positions.size(), view.frame_index + 1), {NAN, NAN});
+        plan.positions[view.frame_index] = view.position;
+      }
+    }
+    std::ranges::copy(stage.missing_positions, std::back_inserter(plan.positions));
+    if (stage.has_late_positions) plan.positions.clear();
+    plan.grid.tiles_per_side = 8;
+    plan_record = encode_scan_plan(plan);
+    batches.assign(kBatchCount, std::vector<std::vector<ByteSpan>>(plan.get_partition_count()));
+    for (size_t index = 0; const auto& [bytes, view] : records) {
+      batches[index++ % kBatchCount][view.is_frame() ? plan.grid.get_partition_index(view.position)
+                                                     : plan.get_last_partition_index()]
+          .push_back(bytes);
+    }
+  }
+
+  std::string plan_record;
+  std::vector<std::vector<std::vector<ByteSpan>>> batches;  ///< The records of each partition of each batch.
+};
+
 class StandaloneGang final : public Gang {
  public:
   StandaloneGang(const StandaloneStage& stage, Communicator& communicator, std::string& output)
-      : stage_(stage), communicator_(communicator), output_(output), output_writer_(output) {}
+      : stage_(stage), input_(stage), communicator_(communicator), output_(output), output_writer_(output) {}
 
   JobId job_id() const override { return {1}; }
   uint32_t attempt_number() const override { return stage_.attempt_number; }
   std::string_view parameters() const override { return stage_.parameters; }
-  size_t input_count() const override { return stage_.inputs.size(); }
+  size_t input_count() const override { return kPlanInputIndex + 1; }
   uint32_t output_partition_count() const override { return 0; }
   uint32_t rank() const override { return communicator_.rank(); }
   uint32_t rank_count() const override { return communicator_.rank_count(); }
   Communicator& communicator() override { return communicator_; }
 
-  /// Treats the input as a broadcast input with one partition.
+  /// Reads the probe or the plan.
   std::unique_ptr<RecordReader> open_input(size_t input_index) override {
-    return open_partitions(input_index, std::vector<uint32_t>{0});
+    if (input_index == kPlanInputIndex) return make_memory_reader({to_bytes(input_.plan_record)});
+    if (input_index >= stage_.inputs.size()) return make_memory_reader({});
+    return make_memory_reader({to_bytes(stage_.inputs[input_index].partitions.at(0).at(0))});
   }
 
-  Result<std::vector<PartitionSize>> get_partition_sizes(size_t input_index) const override {
-    std::vector<PartitionSize> sizes;
-    for (const std::vector<std::string>& partition : stage_.inputs[input_index].partitions) {
-      sizes.push_back({partition.size()});
-      for (const std::string& record : partition) sizes.back().size_bytes += record.size();
+  Result<std::vector<PartitionSize>> get_partition_sizes(size_t) const override {
+    return reject_call("get_partition_sizes");
+  }
+  std::unique_ptr<RecordReader> open_partitions(size_t, std::span<const uint32_t>) override {
+    return nullptr;
+  }
+
+  Result<std::optional<InputBatch>> wait_for_batch(size_t, uint64_t batch_index) override {
+    if (stage_.on_batch_awaited) stage_.on_batch_awaited(batch_index);
+    if (batch_index >= input_.batches.size()) return std::nullopt;
+    InputBatch batch;
+    for (const std::vector<ByteSpan>& partition : input_.batches[batch_index]) {
+      batch.partition_sizes.push_back({partition.size()});
+      for (const ByteSpan record : partition) batch.partition_sizes.back().size_bytes += record.size();
     }
-    return sizes;
+    return batch;
   }
 
-  std::unique_ptr<RecordReader> open_partitions(size_t input_index,
-                                                std::span<const uint32_t> partition_indices) override {
+  std::unique_ptr<RecordReader> open_batch_partitions(size_t, uint64_t batch_index,
+                                                      std::span<const uint32_t> partition_indices) override {
     std::vector<ByteSpan> records;
-    for (const uint32_t index : partition_indices) {
-      for (const std::string& record : stage_.inputs[input_index].partitions[index])
-        records.push_back(to_bytes(record));
-    }
+    for (const uint32_t index : partition_indices)
+      std::ranges::copy(input_.batches[batch_index][index], std::back_inserter(records));
     return make_memory_reader(std::move(records));
   }
 
@@ -213,6 +258,7 @@ class StandaloneGang final : public Gang {
   }
 
   const StandaloneStage& stage_;
+  const BatchedInput input_;
   Communicator& communicator_;
   std::string& output_;
   FieldWriter output_writer_;
@@ -222,6 +268,13 @@ class StandaloneGang final : public Gang {
 
 std::filesystem::path get_output_path(const StandaloneStage& stage, uint32_t rank) {
   return stage.directory / fmt::format("output-{}", rank);
+}
+
+Status run_standalone_function(const StandaloneStage& stage, Communicator& communicator,
+                               const std::function<Status(Gang&)>& function) {
+  std::string output;
+  StandaloneGang gang(stage, communicator, output);
+  return function(gang);
 }
 
 Status run_standalone_solver(const StandaloneStage& stage, Communicator& communicator) {

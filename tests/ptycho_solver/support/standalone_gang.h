@@ -15,6 +15,8 @@ struct StandaloneWorker {
 
 struct StandaloneStage {
   std::string parameters;
+  /// The frames in any partitions, and optionally the probe. The gang derives the batches and the plan from
+  /// them.
   std::vector<UploadedDataset> inputs;
   std::filesystem::path directory;  ///< Shared by all ranks. It keeps every checkpoint.
   uint64_t restored_round = 0;
@@ -26,9 +28,16 @@ struct StandaloneStage {
   /// Each node's first rank calls it in every round, with the arguments of Gang::report_work.
   std::function<void(uint32_t node_index, double frame_count, Duration busy_duration)> on_work_reported;
   std::function<void(const Progress&)> on_progress_reported;
+  std::function<void(uint64_t batch_index)> on_batch_awaited;
+  bool has_late_positions = false;          ///< Whether the plan lacks the positions.
+  std::vector<Position> missing_positions;  ///< Of planned frames that follow the last one, and never arrive.
 };
 
 std::filesystem::path get_output_path(const StandaloneStage& stage, uint32_t rank);
+
+/// Runs one rank of `function`, and discards its output.
+Status run_standalone_function(const StandaloneStage& stage, Communicator& communicator,
+                               const std::function<Status(Gang&)>& function);
 
 /// Runs one rank of the solver and stores its output at get_output_path.
 Status run_standalone_solver(const StandaloneStage& stage, Communicator& communicator);

@@ -1,26 +1,17 @@
 #include "ptycho/solver/input/frame_exchange.h"
 
 #include <algorithm>
-#include <bit>
-#include <cmath>
 #include <cstring>
 #include <map>
+#include <numeric>
 
-#include "ptycho/records/tile_grid.h"
 #include "ptycho/solver/node_memory.h"
 
 namespace lockstep::ptycho {
 namespace {
 
-constexpr uint32_t kCellsPerSide = uint32_t{1} << 15;
-constexpr double kMaximumCellsPerPixel = 16;
-/// Distinguishes a frame's cell in the table from the zero of any other record.
-constexpr uint32_t kFrameFlag = uint32_t{1} << 31;
-constexpr size_t kCapacityValueCount = sizeof(NodeCapacity) / sizeof(uint32_t);
-
 /// Precedes the record in an entry.
 struct EntryHeader {
-  uint64_t record_index = 0;
   uint64_t record_size_bytes = 0;
   uint32_t item_id = 0;
   uint32_t is_own = 0;  ///< Whether the receiver is the owner.
@@ -35,47 +26,13 @@ std::pair<EntryHeader, ByteSpan> pop_entry(ByteSpan& entries) {
   return {header, record};
 }
 
-/// Returns a power of two, so that whole positions are exact.
-double select_cells_per_pixel(Position extent) {
-  const double limit = kCellsPerSide / (std::max(extent.row, extent.column) + 1);
-  return std::min(std::ldexp(1.0, std::ilogb(limit)), kMaximumCellsPerPixel);
-}
-
-FrameCell convert_to_cell(Position position, const ExchangeOptions& options) {
-  const double scale = select_cells_per_pixel(options.extent);
-  return {static_cast<uint16_t>((position.row - options.origin.row) * scale),
-          static_cast<uint16_t>((position.column - options.origin.column) * scale)};
-}
-
-/// Returns the cells of the frames among `records`. Like the object, they start at the least position.
-std::vector<FrameCell> list_frame_cells(std::span<const uint32_t> records) {
-  std::vector<FrameCell> cells;
-  cells.reserve(records.size());
-  FrameCell origin{UINT16_MAX, UINT16_MAX};
-  for (const uint32_t record : records) {
-    if (record == 0) continue;
-    const FrameCell cell = cells.emplace_back(std::bit_cast<FrameCell>(record - kFrameFlag));
-    origin = {std::min(origin.row, cell.row), std::min(origin.column, cell.column)};
-  }
-  for (FrameCell& cell : cells)
-    cell = {static_cast<uint16_t>(cell.row - origin.row), static_cast<uint16_t>(cell.column - origin.column)};
-  return cells;
-}
-
-Result<std::vector<ReceivedFrame>> parse_entries(ByteSpan entries, const ExchangeOptions& options) {
-  using KeyedFrame = std::pair<std::pair<bool, uint64_t>, ReceivedFrame>;
-  std::vector<KeyedFrame> keyed_frames;
+Result<std::vector<ReceivedFrame>> parse_entries(ByteSpan entries) {
+  std::vector<ReceivedFrame> frames;
   while (!entries.empty()) {
     const auto [header, record] = pop_entry(entries);
     LOCKSTEP_ASSIGN_OR_RETURN(const InputRecord view, parse_input_record(record));
-    const FrameCell cell = convert_to_cell(view.position, options);
-    keyed_frames.emplace_back(
-        std::pair(header.is_own == 0, get_hilbert_index(kCellsPerSide, cell.row, cell.column)),
-        ReceivedFrame{header.record_index, header.item_id, header.is_own != 0, view});
+    frames.push_back({header.item_id, header.is_own != 0, view});
   }
-  std::ranges::stable_sort(keyed_frames, {}, &KeyedFrame::first);
-  std::vector<ReceivedFrame> frames(keyed_frames.size());
-  std::ranges::transform(keyed_frames, frames.begin(), &KeyedFrame::second);
   return frames;
 }
 
@@ -140,80 +97,83 @@ class EntryTransfers {
   std::vector<Request> requests_;
 };
 
-}  // namespace
-
-struct FrameExchange::Routes {
-  EntryTransfers transfers;
-  std::vector<WorkGroup> groups;
+/// What all nodes have read. Equal on all ranks.
+struct FrameTable {
+  std::span<NodeCapacity> capacities;
+  std::span<uint32_t> read_counts;  ///< Of each node.
+  std::span<FrameCell> cells;       ///< By rank, and then in the order of its frames.
+  SharedBuffer node_buffer;
+  SharedBuffer cell_buffer;
 };
 
-Result<FrameExchange> FrameExchange::start(Communicator& communicator,
-                                           std::span<const OwnedInputRecord> frames, uint64_t record_count,
-                                           const ExchangeOptions& options) {
+/// Collective. One node writes each value, so an integer sum copies its bits.
+Result<FrameTable> gather_table(Communicator& communicator, std::span<const OwnedInputRecord> frames,
+                                const ExchangeOptions& options) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto offsets, compute_node_offsets(communicator, frames.size()));
+  const uint32_t node_index = communicator.node_index();
+  FrameTable table;
+  NodeArrayAllocator allocator;
+  allocator.add_array(table.capacities, communicator.node_count());
+  allocator.add_array(table.read_counts, communicator.node_count());
+  LOCKSTEP_ASSIGN_OR_RETURN(table.node_buffer, allocator.allocate_arrays(communicator));
+  if (communicator.local_rank() == 0) {
+    table.capacities[node_index] = options.capacity;
+    table.read_counts[node_index] = offsets.back();
+  }
+  LOCKSTEP_RETURN_IF_ERROR(communicator.start_node_allreduce(table.node_buffer.as_span<uint32_t>()).wait());
+
+  const auto count_frames = [&](size_t end_node) {
+    return std::reduce(table.read_counts.data(), table.read_counts.data() + end_node, size_t{0});
+  };
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      table.cell_buffer,
+      communicator.allocate_node_buffer(count_frames(communicator.node_count()) * sizeof(FrameCell)));
+  table.cells = table.cell_buffer.as_span<FrameCell>();
+  std::ranges::transform(
+      frames, table.cells.data() + count_frames(node_index) + offsets[communicator.local_rank()],
+      [&](const OwnedInputRecord& frame) { return options.grid.get_cell(frame.view.position); });
+  LOCKSTEP_RETURN_IF_ERROR(communicator.start_node_allreduce(table.cell_buffer.as_span<uint32_t>()).wait());
+  return table;
+}
+
+/// Collective over the node. Returns the entries of its ranks' `frames`.
+Result<SharedBuffer> gather_entries(Communicator& communicator, std::span<const OwnedInputRecord> frames) {
   size_t size_bytes = 0;
   for (const OwnedInputRecord& frame : frames) size_bytes += sizeof(EntryHeader) + frame.bytes.size();
-  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<size_t> offsets,
-                            compute_node_offsets(communicator, size_bytes));
-  const size_t node_count = communicator.node_count();
-  FrameExchange exchange;
-  exchange.communicator_ = &communicator;
-  exchange.options_ = options;
-  NodeArrayAllocator allocator;
-  allocator.add_array(exchange.table_, (kCapacityValueCount + 1) * node_count + record_count);
-  allocator.add_value(exchange.share_sizes_);
-  allocator.add_array(exchange.read_entries_, offsets.back());
-  LOCKSTEP_ASSIGN_OR_RETURN(exchange.buffer_, allocator.allocate_arrays(communicator));
-
-  const std::span<uint32_t> table = exchange.table_;
-  if (communicator.local_rank() == 0)
-    std::memcpy(&table[kCapacityValueCount * communicator.node_index()], &options.capacity,
-                sizeof(NodeCapacity));
-  const std::span<uint32_t> read_counts = table.subspan(kCapacityValueCount * node_count, node_count);
-  std::atomic_ref(read_counts[communicator.node_index()]) += static_cast<uint32_t>(frames.size());
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto offsets, compute_node_offsets(communicator, size_bytes));
+  LOCKSTEP_ASSIGN_OR_RETURN(const SharedBuffer buffer, communicator.allocate_node_buffer(offsets.back()));
+  std::byte* destination = buffer.bytes().data() + offsets[communicator.local_rank()];
   for (const OwnedInputRecord& frame : frames) {
-    table.last(record_count)[frame.record_index] =
-        kFrameFlag + std::bit_cast<uint32_t>(convert_to_cell(frame.view.position, options));
-  }
-  // One node writes each value, so an integer sum copies its bits.
-  exchange.table_request_ = communicator.start_node_allreduce(table);
-
-  std::byte* destination = exchange.read_entries_.data() + offsets[communicator.local_rank()];
-  for (const OwnedInputRecord& frame : frames) {
-    const EntryHeader header{frame.record_index, frame.bytes.size()};
+    const EntryHeader header{frame.bytes.size()};
     destination = std::ranges::copy(encode_value(header), destination).out;
     destination = std::copy(frame.bytes.begin(), frame.bytes.end(), destination);
   }
   LOCKSTEP_RETURN_IF_ERROR(communicator.node_barrier());
-  return exchange;
+  return buffer;
 }
 
-FrameExchange::Routes FrameExchange::route_frames() const {
-  const TimelineSpan span(*communicator_, "route_frames");
-  const uint32_t node_count = communicator_->node_count();
-  const uint32_t own_node = communicator_->node_index();
-  std::vector<NodeCapacity> capacities(node_count);
-  std::ranges::copy(std::as_bytes(table_.first(kCapacityValueCount * node_count)),
-                    std::as_writable_bytes(std::span(capacities)).begin());
-  const std::span<const uint32_t> read_counts = table_.subspan(kCapacityValueCount * node_count, node_count);
-  const std::vector<FrameCell> cells =
-      list_frame_cells(table_.subspan((kCapacityValueCount + 1) * node_count));
-  const double scale = select_cells_per_pixel(options_.extent);
-  const HolderPlan plan =
-      plan_holders(cells, read_counts, capacities, options_.holder_count, scale * options_.frame_shape.height,
-                   scale * options_.frame_shape.width);
+struct Routes {
+  EntryTransfers transfers;
+  std::vector<WorkGroup> groups;
+};
 
-  Routes routes{EntryTransfers(*communicator_), plan.groups};
-  ByteSpan entries = read_entries_;
-  for (uint32_t reader = 0, index = 0; reader < node_count; ++reader) {
-    for (const uint32_t end_index = index + read_counts[reader]; index < end_index; ++index) {
+/// Runs on each node's first rank.
+Routes route_frames(Communicator& communicator, const FrameTable& table, ByteSpan entries,
+                    const ExchangeOptions& options) {
+  const TimelineSpan span(communicator, "route_frames");
+  const uint32_t own_node = communicator.node_index();
+  const double scale = options.grid.get_scale();
+  const HolderPlan plan = plan_holders(table.cells, table.read_counts, table.capacities, options.holder_count,
+                                       scale * options.frame_shape.height, scale * options.frame_shape.width);
+  Routes routes{EntryTransfers(communicator), plan.groups};
+  for (uint32_t reader = 0, index = 0; reader < communicator.node_count(); ++reader) {
+    for (const uint32_t end_index = index + table.read_counts[reader]; index < end_index; ++index) {
       const std::span<const uint32_t> holders = plan.groups[plan.group_indices[index]].get_holders();
       if (reader == own_node) {
-        const auto [header, record] = pop_entry(entries);
-        for (const uint32_t holder : holders) {
-          routes.transfers.add_entry(
-              holder, {header.record_index, record.size(), plan.item_ids[index], holder == holders[0]},
-              record);
-        }
+        const ByteSpan record = pop_entry(entries).second;
+        for (const uint32_t holder : holders)
+          routes.transfers.add_entry(holder, {record.size(), plan.item_ids[index], holder == holders[0]},
+                                     record);
       } else if (std::ranges::count(holders, own_node) > 0) {
         routes.transfers.add_sender(reader);
       }
@@ -222,29 +182,42 @@ FrameExchange::Routes FrameExchange::route_frames() const {
   return routes;
 }
 
-Result<NodeShare> FrameExchange::receive_share() {
-  LOCKSTEP_RETURN_IF_ERROR(table_request_.wait());
-  std::optional<Routes> routes;
-  if (communicator_->local_rank() == 0) {
-    routes.emplace(route_frames());
-    LOCKSTEP_ASSIGN_OR_RETURN(share_sizes_->size_bytes, routes->transfers.exchange_sizes());
-    share_sizes_->group_count = routes->groups.size();
-  }
-  LOCKSTEP_RETURN_IF_ERROR(communicator_->node_barrier());
+struct ShareSizes {
+  uint64_t size_bytes;
+  uint64_t group_count;
+};
 
-  const TimelineSpan span(*communicator_, "receive_frames");
+}  // namespace
+
+Result<NodeShare> exchange_frames(Communicator& communicator, std::vector<OwnedInputRecord> frames,
+                                  const ExchangeOptions& options) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const FrameTable table, gather_table(communicator, frames, options));
+  LOCKSTEP_ASSIGN_OR_RETURN(SharedBuffer entries, gather_entries(communicator, std::exchange(frames, {})));
+  LOCKSTEP_ASSIGN_OR_RETURN(const SharedBuffer size_buffer,
+                            communicator.allocate_node_buffer(sizeof(ShareSizes)));
+  ShareSizes& sizes = size_buffer.as_span<ShareSizes>().front();
+  std::optional<Routes> routes;
+  if (communicator.local_rank() == 0) {
+    routes.emplace(route_frames(communicator, table, entries.bytes(), options));
+    LOCKSTEP_ASSIGN_OR_RETURN(sizes.size_bytes, routes->transfers.exchange_sizes());
+    sizes.group_count = routes->groups.size();
+  }
+  entries = {};
+  LOCKSTEP_RETURN_IF_ERROR(communicator.node_barrier());
+
+  const TimelineSpan span(communicator, "receive_frames");
   NodeShare share;
   NodeArrayAllocator allocator;
-  allocator.add_array(share.groups, share_sizes_->group_count);
-  LOCKSTEP_ASSIGN_OR_RETURN(share.group_buffer, allocator.allocate_arrays(*communicator_));
-  LOCKSTEP_ASSIGN_OR_RETURN(share.buffer, communicator_->allocate_node_buffer(share_sizes_->size_bytes));
-  buffer_ = {};
+  allocator.add_array(share.groups, sizes.group_count);
+  LOCKSTEP_ASSIGN_OR_RETURN(share.group_buffer, allocator.allocate_arrays(communicator));
+  LOCKSTEP_ASSIGN_OR_RETURN(share.buffer, communicator.allocate_node_buffer(sizes.size_bytes));
   if (routes) {
     std::ranges::copy(routes->groups, share.groups.begin());
     LOCKSTEP_RETURN_IF_ERROR(routes->transfers.receive_entries(share.buffer.bytes()));
   }
-  LOCKSTEP_RETURN_IF_ERROR(communicator_->node_barrier());
-  LOCKSTEP_ASSIGN_OR_RETURN(share.frames, parse_entries(share.buffer.bytes(), options_));
+  LOCKSTEP_RETURN_IF_ERROR(communicator.node_barrier());
+  LOCKSTEP_ASSIGN_OR_RETURN(share.frames, parse_entries(share.buffer.bytes()));
+  options.grid.sort_frames(share.frames);
   return share;
 }
 

@@ -17,7 +17,6 @@ constexpr double kMinimumRelativeMargin = 0.125;
 constexpr double kMarginTolerance = 1.5;
 /// The nearest nodes that are considered as holders of a node's frames.
 constexpr size_t kNeighbourCount = 24;
-constexpr size_t kPartsPerSide = 4;
 
 /// An inclusive range of cell coordinates.
 struct Interval {

@@ -6,6 +6,10 @@
 
 namespace lockstep::ptycho {
 
+/// plan_holders cuts a share into this many parts along each side.
+inline constexpr size_t kPartsPerSide = 4;
+inline constexpr size_t kMaximumGroupsPerNode = kPartsPerSide * kPartsPerSide;
+
 /// What a node offers. Equal on all nodes.
 struct NodeCapacity {
   float core_share = 1;  ///< Positive. The node's own frames are in proportion to it.

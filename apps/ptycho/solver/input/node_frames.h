@@ -1,34 +1,15 @@
-// Assigns the input to nodes and loads each node's frames into its shared memory.
+// A node's frames, decoded into its shared memory.
 #pragma once
 
 #include "lockstep/collectives.h"
 #include "lockstep/gang.h"
 #include "ptycho/records/output_records.h"
 #include "ptycho/records/parameters.h"
-#include "ptycho/solver/input/frame_exchange.h"
+#include "ptycho/solver/input/node_share.h"
+#include "ptycho/solver/input/scan_summary.h"
 #include "ptycho/solver/kernel/frame_kernel.h"
 
 namespace lockstep::ptycho {
-
-/// With more frames, a 32-bit sum would leave too few bits for each frame's term.
-inline constexpr uint64_t kMaximumUsedFrameCount = uint64_t{1} << 22;
-
-/// The limit of PositionMode::kRefined in each dimension. The object has a margin of this width.
-inline constexpr double kMaximumCorrectionPixels = 4;
-
-/// Equal on all ranks.
-struct ScanSummary {
-  FrameShape frame_shape;
-  FrameShape object_shape;   ///< Set by place_frames, like `margin`.
-  Position origin;           ///< The input position of the object's first pixel.
-  Position position_extent;  ///< The greatest minus the least input position.
-  uint64_t frame_count = 0;  ///< The used frames.
-  double margin = 0;         ///< The pixels by which a frame may move.
-  uint64_t rejection_count = 0;
-  uint64_t duplicate_count = 0;
-  double mean_frame_intensity = 0;
-  PixelType pixel_type = PixelType::kUint16;
-};
 
 /// The compressed form of a node's held frames. Most borrowed frames are never computed there, so each is
 /// decoded at its first use.
@@ -36,7 +17,9 @@ struct HeldRecords {
   std::vector<InputRecord> records;  ///< Into `buffer`.
   SharedBuffer buffer;
   std::vector<uint32_t> pixel_order;
-  std::span<bool> is_decoded;  ///< For each borrowed frame. In NodeFrames::buffer.
+  std::span<bool> is_decoded;   ///< For each borrowed frame. In NodeFrames::buffer.
+  std::vector<uint32_t> slots;  ///< The index of each frame in NodeFrames::pixels.
+  SharedBuffer pixel_buffer;    ///< Holds those pixels, unless NodeFrames::buffer does.
 };
 
 /// Each frame has one owner. In a node's arrays, the frames that it borrows from others follow its own.
@@ -62,7 +45,9 @@ struct NodeFrames {
   size_t get_frame_size_bytes() const {
     return scan.frame_shape.pixel_count() * get_pixel_size_bytes(scan.pixel_type);
   }
-  std::byte* get_pixels(size_t index) const { return &pixels[index * get_frame_size_bytes()]; }
+  std::byte* get_pixels(size_t index) const {
+    return &pixels[(held_records ? held_records->slots[index] : index) * get_frame_size_bytes()];
+  }
   const InputRecord& get_record(size_t index) const { return held_records->records[index]; }
   /// Whether get_pixels is valid.
   bool is_decoded(size_t index) const {
@@ -76,10 +61,8 @@ struct NodeFrames {
 Result<NodeFrames> make_node_frames(Communicator& communicator, const ScanSummary& scan,
                                     const NodeShare& share);
 
-/// Collective. Gives each node a compact share of the frames of `input`, in proportion to its cores. With
-/// `shares_frames`, nodes on separate machines also borrow their neighbours' frames. Writes the rejections,
-/// duplicates, excluded pixels and the beam centre to the output, so that every checkpoint has them.
-/// Returns kInvalidArgument if there is no frame, if frames differ in shape, or if the scan exceeds a limit.
-Result<NodeFrames> load_node_frames(Gang& gang, RankInput input, bool shares_frames);
+/// Writes `frame` to the zeroed `pixels`.
+Status decode_frame(const InputRecord& frame, std::span<const uint32_t> pixel_order, PixelType type,
+                    std::byte* pixels);
 
 }  // namespace lockstep::ptycho

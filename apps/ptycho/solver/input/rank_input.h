@@ -1,7 +1,8 @@
-// Selects and reads one rank's part of the solver's input.
+// The records of the solver's input that one rank screens.
 #pragma once
 
-#include "lockstep/gang.h"
+#include <unordered_map>
+
 #include "ptycho/records/input_records.h"
 #include "ptycho/records/output_records.h"
 
@@ -9,22 +10,31 @@ namespace lockstep::ptycho {
 
 struct OwnedInputRecord {
   std::vector<std::byte> bytes;
-  InputRecord view;           ///< Into `bytes`. It stays valid when the record is moved.
-  uint64_t record_index = 0;  ///< In the order of all records of the input.
-  double intensity = 0;       ///< The sum of the valid pixels, which screen_input sets.
+  InputRecord view;      ///< Into `bytes`. It stays valid when the record is moved.
+  double intensity = 0;  ///< The sum of the valid pixels, which screen_input sets.
 };
 
 struct RankInput {
   std::vector<OwnedInputRecord> frames;  ///< Without duplicates, also across ranks.
   std::vector<RejectedFrame> rejected_frames;
   uint64_t duplicate_count = 0;
-  uint64_t total_record_count = 0;      ///< Of all ranks.
+  bool has_intensity_frames = false;    ///< Whether any frame was a kIntensityFrame before the screening.
   std::optional<Position> beam_center;  ///< Set on the rank that read the beam centre record.
 };
 
-/// The records of input 0 are ordered by partition, frame index and content. Each node takes a range of them
-/// in proportion to its ranks. One rank for each of its cores reads a part of that range, because reading and
-/// screening have a fixed cost for each rank with frames.
-Result<RankInput> read_rank_input(Gang& gang);
+/// Collects records in any order. All copies of a frame must reach the same builder.
+class RankInputBuilder {
+ public:
+  /// Copies `record`, and returns whether it is a new frame. Returns kInvalidArgument if a different frame
+  /// has its index.
+  Result<bool> add_record(ByteSpan record);
+
+  const RankInput& get_input() const { return input_; }
+  RankInput take_input() { return std::move(input_); }
+
+ private:
+  RankInput input_;
+  std::unordered_map<uint64_t, size_t> indices_;  ///< In `input_.frames`, by frame index.
+};
 
 }  // namespace lockstep::ptycho

@@ -1,26 +1,11 @@
 // Selects the state with which an attempt starts: a checkpoint, a given probe or an estimated one.
 #pragma once
 
+#include "ptycho/solver/input/scan_loader.h"
 #include "ptycho/solver/model/frame_statistics.h"
 #include "ptycho/solver/model/scan_model.h"
 
 namespace lockstep::ptycho {
-
-struct GivenProbe {
-  uint32_t mode_count = 0;         ///< Equal on all ranks; 0 if no probe is given.
-  std::optional<double> coverage;  ///< From compute_coverage. Equal on all ranks.
-  Probe probe;                     ///< Only on each node's first rank.
-  bool resembles_twin = false;     ///< From resembles_twin_probe. Equal on all ranks.
-};
-
-struct LoadedScan {
-  NodeFrames frames;
-  GivenProbe given;
-};
-
-/// Collective. Calls load_node_frames, and reads the optional input 1. Returns kInvalidArgument if the
-/// probe's shape is not the frames'.
-Result<LoadedScan> load_scan(Gang& gang, bool shares_frames);
 
 struct StartingPoint {
   ScanModel model;

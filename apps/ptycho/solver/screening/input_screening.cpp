@@ -4,7 +4,6 @@
 #include "ptycho/solver/screening/frame_classifier.h"
 #include "ptycho/solver/screening/isolated_pixels.h"
 #include "ptycho/solver/screening/sample_regions.h"
-#include "ptycho/solver/screening/typical_frame.h"
 
 namespace lockstep::ptycho {
 namespace {
@@ -242,8 +241,17 @@ std::optional<std::string_view> find_rejection_reason(const ScreenedFrame& scree
 
 Result<ExcludedPixels> screen_input(Communicator& communicator, ScreeningOptions options, FrameShape shape,
                                     RankInput& input) {
-  LOCKSTEP_ASSIGN_OR_RETURN(TypicalFrame typical, compute_typical_frame(communicator, input.frames, shape));
+  PixelSums sums(shape);
+  for (const OwnedInputRecord& frame : input.frames) LOCKSTEP_RETURN_IF_ERROR(sums.add_frame(frame.view));
+  return screen_input(communicator, options, sums, input);
+}
+
+Result<ExcludedPixels> screen_input(Communicator& communicator, ScreeningOptions options,
+                                    const PixelSums& sums, RankInput& input) {
+  const TimelineSpan span(communicator, "screen_frames");
+  LOCKSTEP_ASSIGN_OR_RETURN(TypicalFrame typical, compute_typical_frame(communicator, sums, input.frames));
   const uint64_t scan_frame_count = typical.frame_count;
+  if (scan_frame_count == 0) return ExcludedPixels();
   options.keeps_outliers |= scan_frame_count < kMinimumScreenedFrameCount;
   ExcludedPixels excluded;
   if (!options.keeps_outliers) excluded.defective_indices = find_defective_pixels(typical);
@@ -273,7 +281,7 @@ Result<ExcludedPixels> screen_input(Communicator& communicator, ScreeningOptions
   if (classifier.has_strong_contrast()) {
     LOCKSTEP_ASSIGN_OR_RETURN(const auto summaries,
                               summarize_frames(frames, screened, classifier, inspector));
-    LOCKSTEP_ASSIGN_OR_RETURN(sample_indices, find_sample_frames(communicator, summaries, shape));
+    LOCKSTEP_ASSIGN_OR_RETURN(sample_indices, find_sample_frames(communicator, summaries, sums.get_shape()));
   }
   for (size_t index = 0; index < frames.size(); ++index) {
     const uint64_t frame_index = frames[index].view.frame_index;

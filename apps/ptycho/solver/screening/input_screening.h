@@ -4,6 +4,7 @@
 #include "lockstep/collectives.h"
 #include "ptycho/records/parameters.h"
 #include "ptycho/solver/input/rank_input.h"
+#include "ptycho/solver/screening/typical_frame.h"
 
 namespace lockstep::ptycho {
 
@@ -15,5 +16,8 @@ inline constexpr std::string_view kOutlierReason = "outlier";
 /// frames.
 Result<ExcludedPixels> screen_input(Communicator& communicator, ScreeningOptions options, FrameShape shape,
                                     RankInput& input);
+/// The same if the frames have been summed, as for compute_typical_frame. Without any, it does nothing.
+Result<ExcludedPixels> screen_input(Communicator& communicator, ScreeningOptions options,
+                                    const PixelSums& sums, RankInput& input);
 
 }  // namespace lockstep::ptycho

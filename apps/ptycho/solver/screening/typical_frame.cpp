@@ -22,13 +22,6 @@ constexpr double kMaximumNormalizedTotal = 1000;
 /// A simulated frame without noise has arbitrarily small pixels.
 constexpr double kMaximumAmplifiedTotal = 4e6;
 
-/// None of these overflows with kMaximumUsedFrameCount frames.
-struct PixelSums {
-  uint32_t level_sum = 0;
-  uint32_t invalid_count = 0;
-  uint32_t flag_count = 0;
-};
-
 uint32_t find_median_index(std::span<const uint32_t> counts) {
   int64_t remaining_count = std::reduce(counts.begin(), counts.end(), int64_t{1}) / 2;
   uint32_t index = 0;
@@ -48,23 +41,6 @@ uint32_t find_gain_exponent(std::span<const NonzeroPixel> pixels) {
   uint32_t exponent = total < kMaximumNormalizedTotal ? find_median_index(counts) : 0;
   while (exponent > 0 && std::ldexp(total, static_cast<int>(exponent)) > kMaximumAmplifiedTotal) --exponent;
   return exponent;
-}
-
-/// Also counts each frame in the shared `gain_votes`, at its result of find_gain_exponent.
-Status add_frames(std::span<const OwnedInputRecord> frames, float gain, std::span<PixelSums> sums,
-                  std::span<uint32_t> gain_votes) {
-  std::vector<NonzeroPixel> pixels;
-  for (const OwnedInputRecord& frame : frames) {
-    LOCKSTEP_RETURN_IF_ERROR(decode_nonzero_pixels(frame.view, pixels));
-    if (frame.view.kind != InputRecordKind::kCountFrame)
-      add_atomically(uint32_t{1}, gain_votes[find_gain_exponent(pixels)]);
-    for (const auto [index, intensity] : pixels) {
-      sums[index].level_sum += convert_to_level(gain * intensity);
-      sums[index].invalid_count += intensity < 0;
-      sums[index].flag_count += is_possible_flag(intensity);
-    }
-  }
-  return {};
 }
 
 /// The direct beam of an unfocused probe, or the zero order of a zone plate, can be a single pixel.
@@ -109,10 +85,24 @@ std::vector<uint32_t> find_zeroed_gaps(const IntensityImage& image) {
   return indices;
 }
 
-/// The result's `gain` is the one that the frames call for, whatever `gain` was applied to them.
-Result<TypicalFrame> reduce_frames(Communicator& communicator, std::span<const OwnedInputRecord> frames,
-                                   FrameShape shape, float gain) {
-  const size_t pixel_count = shape.pixel_count();
+}  // namespace
+
+Status PixelSums::add_frame(const InputRecord& frame) {
+  LOCKSTEP_RETURN_IF_ERROR(decode_nonzero_pixels(frame, frame_pixels_));
+  pixels_.resize(shape_.pixel_count());
+  gain_votes_.resize(kGainExponentCount);
+  ++frame_count_;
+  if (frame.kind != InputRecordKind::kCountFrame) ++gain_votes_[find_gain_exponent(frame_pixels_)];
+  for (const auto [index, intensity] : frame_pixels_) {
+    pixels_[index].level_sum += convert_to_level(gain_ * intensity);
+    pixels_[index].invalid_count += intensity < 0;
+    pixels_[index].flag_count += is_possible_flag(intensity);
+  }
+  return {};
+}
+
+Result<TypicalFrame> PixelSums::reduce_frames(Communicator& communicator, bool needs_pixels) const {
+  const size_t pixel_count = shape_.pixel_count();
   // In separate arrays, the counts are mostly zeros, which the allreduce does not send.
   std::span<uint32_t> level_sums, invalid_counts, flag_counts, gain_votes;
   uint32_t* frame_count_sum = nullptr;
@@ -122,21 +112,20 @@ Result<TypicalFrame> reduce_frames(Communicator& communicator, std::span<const O
   allocator.add_array(gain_votes, kGainExponentCount);
   allocator.add_value(frame_count_sum);
   LOCKSTEP_ASSIGN_OR_RETURN(const SharedBuffer buffer, allocator.allocate_arrays(communicator));
-  std::vector<PixelSums> rank_sums(frames.empty() ? 0 : pixel_count);
-  LOCKSTEP_RETURN_IF_ERROR(add_frames(frames, gain, rank_sums, gain_votes));
-  add_atomically(static_cast<uint32_t>(frames.size()), *frame_count_sum);
-  for (size_t index = 0; index < rank_sums.size(); ++index) {
-    add_atomically(rank_sums[index].level_sum, level_sums[index]);
-    add_atomically(rank_sums[index].invalid_count, invalid_counts[index]);
-    add_atomically(rank_sums[index].flag_count, flag_counts[index]);
+  add_atomically(frame_count_, *frame_count_sum);
+  for (size_t index = 0; index < gain_votes_.size(); ++index)
+    add_atomically(gain_votes_[index], gain_votes[index]);
+  for (size_t index = 0; index < pixels_.size(); ++index) {
+    add_atomically(pixels_[index].level_sum, level_sums[index]);
+    add_atomically(pixels_[index].invalid_count, invalid_counts[index]);
+    add_atomically(pixels_[index].flag_count, flag_counts[index]);
   }
   LOCKSTEP_RETURN_IF_ERROR(communicator.start_node_allreduce(buffer.as_span<uint32_t>()).wait());
   const uint32_t frame_count = *frame_count_sum;
   const float required_gain = std::ldexp(1.0F, static_cast<int>(find_median_index(gain_votes)));
-  if (frames.empty() && communicator.rank() != 0)
-    return TypicalFrame{.frame_count = frame_count, .gain = required_gain};
+  if (!needs_pixels) return TypicalFrame{.frame_count = frame_count, .gain = required_gain};
 
-  TypicalFrame typical{shape, frame_count, std::vector(pixel_count, kInvalidIntensity), {}, required_gain};
+  TypicalFrame typical{shape_, frame_count, std::vector(pixel_count, kInvalidIntensity), {}, required_gain};
   for (uint32_t index = 0; index < pixel_count; ++index) {
     const uint32_t valid_count = frame_count - invalid_counts[index];
     if (flag_counts[index] > 0.75 * frame_count) {
@@ -148,13 +137,14 @@ Result<TypicalFrame> reduce_frames(Communicator& communicator, std::span<const O
   return typical;
 }
 
-}  // namespace
-
-Result<TypicalFrame> compute_typical_frame(Communicator& communicator,
-                                           std::span<const OwnedInputRecord> frames, FrameShape shape) {
-  LOCKSTEP_ASSIGN_OR_RETURN(TypicalFrame typical, reduce_frames(communicator, frames, shape, 1));
+Result<TypicalFrame> compute_typical_frame(Communicator& communicator, const PixelSums& sums,
+                                           std::span<const OwnedInputRecord> frames) {
+  const bool needs_pixels = !frames.empty() || communicator.local_rank() == 0;
+  LOCKSTEP_ASSIGN_OR_RETURN(TypicalFrame typical, sums.reduce_frames(communicator, needs_pixels));
   if (typical.gain == 1) return typical;
-  return reduce_frames(communicator, frames, shape, typical.gain);
+  PixelSums amplified(sums.get_shape(), typical.gain);
+  for (const OwnedInputRecord& frame : frames) LOCKSTEP_RETURN_IF_ERROR(amplified.add_frame(frame.view));
+  return amplified.reduce_frames(communicator, needs_pixels);
 }
 
 std::vector<uint32_t> find_defective_pixels(const TypicalFrame& typical) {

@@ -22,10 +22,40 @@ struct TypicalFrame {
   float gain = 1;
 };
 
-/// Collective. The `frames` of all ranks have `shape`. Rank 0 and every rank with frames get the same
-/// result. The other ranks have nothing to compare with it, so their result has no pixels.
-Result<TypicalFrame> compute_typical_frame(Communicator& communicator,
-                                           std::span<const OwnedInputRecord> frames, FrameShape shape);
+/// The sums over some frames from which the typical frame follows.
+class PixelSums {
+ public:
+  /// `gain` multiplies each intensity.
+  explicit PixelSums(FrameShape shape, float gain = 1) : shape_(shape), gain_(gain) {}
+
+  FrameShape get_shape() const { return shape_; }
+  /// `frame` has this shape.
+  Status add_frame(const InputRecord& frame);
+  /// Collective. Returns the typical frame of all ranks' sums, with the gain that their frames call for. It
+  /// has pixels only with `needs_pixels`.
+  Result<TypicalFrame> reduce_frames(Communicator& communicator, bool needs_pixels) const;
+
+ private:
+  /// None of these overflows with kMaximumUsedFrameCount frames.
+  struct Pixel {
+    uint32_t level_sum = 0;
+    uint32_t invalid_count = 0;
+    uint32_t flag_count = 0;
+  };
+
+  FrameShape shape_;
+  float gain_;
+  uint32_t frame_count_ = 0;
+  std::vector<Pixel> pixels_;         ///< Empty without a frame.
+  std::vector<uint32_t> gain_votes_;  ///< The frames that call for each binary exponent of the gain.
+  std::vector<NonzeroPixel> frame_pixels_;
+};
+
+/// Collective. The `sums` of all ranks together contain the `frames` of all ranks. Each node's first rank and
+/// every rank with frames get the same result. The others have nothing to compare with it, so their result
+/// has no pixels.
+Result<TypicalFrame> compute_typical_frame(Communicator& communicator, const PixelSums& sums,
+                                           std::span<const OwnedInputRecord> frames);
 
 /// Returns the ascending indices of the hot, dead and stuck pixels.
 std::vector<uint32_t> find_defective_pixels(const TypicalFrame& typical);

@@ -1,0 +1,155 @@
+#include "ptycho/solver/input/scan_loader.h"
+
+#include <mutex>
+#include <random>
+#include <set>
+#include <thread>
+
+#include "ptycho_solver/support/standalone_gang.h"
+#include "support/status_matchers.h"
+#include "thread_gang/thread_gang.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+using namespace std::chrono_literals;
+using Frame = std::vector<float>;
+
+constexpr FrameShape kShape{32, 32};
+constexpr uint32_t kSide = 20;
+constexpr uint32_t kHotPixel = 70;
+constexpr uint32_t kSpikePixel = 900;
+constexpr uint64_t kSpikeFrame = 210;
+constexpr uint64_t kBlankFrame = 190;
+constexpr uint64_t kMissingFrame = 211;
+
+/// What the nodes of a gang hold.
+struct Holdings {
+  std::map<uint64_t, std::vector<Frame>> copies;  ///< By frame index.
+  std::map<uint32_t, std::set<uint64_t>> item_frames;
+  std::vector<size_t> own_counts;
+  ScanSummary scan;
+};
+
+class ScanLoaderTest : public testing::Test {
+ protected:
+  ScanLoaderTest() {
+    std::mt19937 random(1);
+    for (uint64_t index = 0; index < kSide * kSide; ++index) {
+      Frame& frame = frames_[index];
+      for (uint32_t pixel = 0; pixel < kShape.pixel_count(); ++pixel) {
+        const double radius = std::hypot(std::floor(pixel / 32.0) - 16, pixel % 32 - 16.0);
+        const double mean = index == kBlankFrame ? 0.01 : 200 * std::exp(-radius * radius / 30) + 0.01;
+        frame.push_back(static_cast<float>(std::poisson_distribution<int>(mean)(random)));
+      }
+      frame[kHotPixel] = 3000;
+    }
+    frames_[kSpikeFrame][kSpikePixel] = 30000;
+    frames_.erase(kMissingFrame);
+    stage_.parameters = encode_solver_parameters({.screening = {.rejects_blank_frames = true}});
+  }
+
+  Holdings load_on_nodes(const std::vector<uint32_t>& placement) {
+    stage_.inputs = {{std::vector<std::vector<std::string>>(1)}};
+    std::vector<std::string>& records = stage_.inputs[0].partitions[0];
+    for (const auto& [index, frame] : frames_) {
+      const auto [row, column] = std::div(static_cast<int>(index), kSide);
+      encode_frame_record(index, {2.0 * row, 2.0 * column}, kShape, frame, records.emplace_back());
+    }
+    records.push_back(records[kSpikeFrame]);
+    Holdings holdings;
+    std::mutex mutex;
+    EXPECT_OK(run_thread_gang(placement, [&](Communicator& communicator) {
+      return run_standalone_function(stage_, communicator, [&](Gang& gang) -> Status {
+        LOCKSTEP_ASSIGN_OR_RETURN(const LoadedScan loaded, load_scan(gang, /*shares_frames=*/true));
+        const std::scoped_lock lock(mutex);
+        if (communicator.local_rank() + 1 == communicator.local_rank_count())
+          add_node(loaded.frames, holdings);
+        return {};
+      });
+    }));
+    return holdings;
+  }
+
+  static void add_node(const NodeFrames& frames, Holdings& holdings) {
+    holdings.scan = frames.scan;
+    holdings.own_counts.push_back(frames.positions.size());
+    for (size_t index = 0; index < frames.get_held_positions().size(); ++index) {
+      if (!frames.is_decoded(index)) frames.decode_borrowed_frame(index);
+      Frame& frame = holdings.copies[frames.frame_indices[index]].emplace_back();
+      for (const uint32_t pixel : frames.held_records->pixel_order)
+        frame.push_back(
+            std::max(get_pixel_intensity(frames.get_pixels(index), frames.scan.pixel_type, pixel), -1.0F));
+      holdings.item_frames[frames.item_ids[index]].insert(frames.frame_indices[index]);
+    }
+  }
+
+  void expect_screened_frames(const Holdings& holdings) const {
+    std::map<uint64_t, Frame> expected = frames_;
+    expected.erase(kBlankFrame);
+    for (auto& [index, frame] : expected) frame[kHotPixel] = kInvalidIntensity;
+    expected[kSpikeFrame][kSpikePixel] = kInvalidIntensity;
+    ASSERT_EQ(holdings.copies.size(), expected.size());
+    for (const auto& [index, copies] : holdings.copies)
+      EXPECT_TRUE(copies == std::vector(copies.size(), expected.at(index))) << "frame " << index;
+    EXPECT_GT(holdings.copies.at(kSpikeFrame).size(), 1);
+    // The item IDs have no gaps, and the holders of a frame agree on its ID.
+    EXPECT_EQ(holdings.item_frames.size(), expected.size());
+    EXPECT_EQ(holdings.item_frames.rbegin()->first + 1, expected.size());
+    for (const auto& [id, indices] : holdings.item_frames) EXPECT_EQ(indices.size(), 1) << "item " << id;
+    EXPECT_EQ(holdings.scan.frame_count, expected.size());
+    EXPECT_EQ(holdings.scan.rejection_count, 1);
+    EXPECT_EQ(holdings.scan.duplicate_count, 1);
+  }
+
+  /// Lets the nodes decode frames before the input ends.
+  void delay_batches() {
+    stage_.on_batch_awaited = [](uint64_t) { std::this_thread::sleep_for(20ms); };
+  }
+
+  std::map<uint64_t, Frame> frames_;
+  StandaloneStage stage_;
+};
+
+TEST_F(ScanLoaderTest, GivesEachHolderTheScreenedFramesOfACompleteInput) {
+  expect_screened_frames(load_on_nodes({2, 1, 3, 1}));
+}
+
+TEST_F(ScanLoaderTest, ExcludesPixelsOfFramesThatWereDecodedBeforeTheEnd) {
+  delay_batches();
+  expect_screened_frames(load_on_nodes({2, 1, 3, 1}));
+}
+
+TEST_F(ScanLoaderTest, DecodesCountsAgainIfAnotherFrameHasFractions) {
+  delay_batches();
+  frames_[kSide * kSide - 2][500] += 0.5;
+  const Holdings holdings = load_on_nodes({2, 1, 3, 1});
+  EXPECT_EQ(holdings.scan.pixel_type, PixelType::kFloat32);
+  expect_screened_frames(holdings);
+}
+
+TEST_F(ScanLoaderTest, ExchangesFramesWhosePositionsWereNotPlanned) {
+  stage_.has_late_positions = true;
+  expect_screened_frames(load_on_nodes({2, 1, 3, 1}));
+}
+
+TEST_F(ScanLoaderTest, DividesTheFramesAgainAfterAnEarlyEnd) {
+  for (uint32_t index = 0; index < kSide * kSide; ++index)
+    stage_.missing_positions.push_back({100.0 + index / static_cast<double>(kSide), 2.0 * (index % kSide)});
+  const Holdings holdings = load_on_nodes({1, 1, 1, 1});
+  expect_screened_frames(holdings);
+  EXPECT_THAT(holdings.own_counts, testing::Each(testing::AnyOf(99, 100)));
+}
+
+TEST(RankInputBuilderTest, RefusesTwoDifferentFramesWithOneIndex) {
+  RankInputBuilder builder;
+  std::string record;
+  encode_frame_record(7, {}, {1, 1}, std::vector<uint16_t>{1}, record);
+  EXPECT_TRUE(builder.add_record(to_bytes(record)).value());
+  EXPECT_FALSE(builder.add_record(to_bytes(record)).value());
+  encode_frame_record(7, {}, {1, 1}, std::vector<uint16_t>{2}, record);
+  EXPECT_THAT(builder.add_record(to_bytes(record)), HasError(ErrorCode::kInvalidArgument, "index 7"));
+}
+
+}  // namespace
+}  // namespace lockstep::ptycho
