@@ -21,6 +21,10 @@ WorkerOffer make_loading_offer(const WaitingGang& gang, const SlotSources& sourc
   WorkerOffer offer = make_offer(gang, sources, worker_id, shared_count);
   offer.held_slot_count = gang.reservation.idle_slots.get_count(worker_id) + shared_count +
                           std::max<int64_t>(worker.count_unclaimed_slots(), 0);
+  if (offer.held_slot_count >= std::min(offer.usable_slot_count, gang.slot_count)) return offer;
+  for (const auto& [priority, tasks] : worker.tasks_by_priority) {
+    if (!tasks.empty()) offer.oldest_task_id = std::min(offer.oldest_task_id, tasks.begin()->value);
+  }
   return offer;
 }
 
@@ -89,6 +93,18 @@ uint32_t count_obtainable_loading_slots(const WaitingGang& gang, const SlotSourc
 
 void reserve_loading_slots(SlotLedger& ledger, WaitingGang& gang, const SlotSources& sources) {
   std::vector<WorkerSlots> nodes = list_obtainable_loading_slots(gang, sources);
+  if (!gang.request.is_ready) {
+    // It evicts no task for the slots that its predecessor will release.
+    const WorkerRanking predecessor_slots = ledger.list_predecessor_slots(*gang.job);
+    for (auto& [worker_id, slot_count] : nodes) {
+      const int64_t remaining_count = int64_t{gang.reservation.loading_slots.get_count(worker_id)} -
+                                      predecessor_slots.get_count(worker_id);
+      const int64_t idle_count =
+          gang.reservation.slots.get_count(worker_id) +
+          std::max<int64_t>(sources.workers.find_worker(worker_id)->count_unclaimed_slots(), 0);
+      slot_count = std::min<int64_t>(slot_count, std::max(remaining_count, idle_count));
+    }
+  }
   const auto is_unchanged = [&](const WorkerSlots& node) {
     return gang.reservation.slots.get_count(node.worker_id) == node.slot_count;
   };

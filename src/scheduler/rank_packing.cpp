@@ -9,7 +9,8 @@ RankPacking pack_ranks(std::vector<WorkerOffer> offers, uint32_t slot_count, con
   // Of the workers that fit the whole gang, the smallest is the best. Of the others, the largest is.
   std::ranges::sort(offers, {}, [slot_count](const WorkerOffer& offer) {
     return std::tuple(offer.condition, -int64_t{std::min(offer.usable_slot_count, slot_count)},
-                      -int64_t{offer.held_slot_count}, offer.usable_slot_count, offer.worker_id);
+                      -int64_t{offer.held_slot_count}, ~offer.oldest_task_id, offer.usable_slot_count,
+                      offer.worker_id);
   });
   WorkerRanking selected_slots;
   uint32_t missing_count = slot_count;

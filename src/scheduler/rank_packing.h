@@ -13,6 +13,8 @@ struct WorkerOffer {
   uint32_t obtainable_slot_count = 0;  ///< Includes the held slots.
   uint32_t usable_slot_count = 0;      ///< The obtainable slots of whole ranks that could start now.
   uint32_t capacity_slot_count = 0;    ///< What usable_slot_count would be on an idle worker.
+  /// The AllocationId of its oldest task, if a loading gang would evict it. The oldest tasks should finish.
+  uint64_t oldest_task_id = UINT64_MAX;
 };
 
 struct RankPacking {
