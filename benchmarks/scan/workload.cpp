@@ -38,11 +38,14 @@ PresetDefinition get_preset_definition(Preset preset) {
   }
   if (preset == Preset::kWide) {
     // The positions are 65 pixels apart, so the probe must be wider for neighbouring frames to overlap.
+    // The signal gives each pixel of the image as many photons as in Preset::kSmall.
     return {{.frame_count = 40'000,
              .detector_shape = {512, 512},
              .probe_size = 512,
              .object_size = 13'416,
-             .probe_scale = 4},
+             .signal_count = 7e6,
+             .probe_scale = 4,
+             .probe_phase_scale = 4},
             0.5e9,
             100,
             350,

@@ -126,8 +126,8 @@ Probe make_probe(const SimulationOptions& options, double curvature) {
     for (uint32_t column = 0; column < size; ++column) {
       const double radius_squared =
           (std::pow(row - centre, 2) + std::pow(column - centre, 2)) / std::pow(options.probe_scale, 2);
-      const auto value =
-          std::polar(std::exp(-radius_squared / kProbeRadiusSquared), curvature * radius_squared);
+      const auto value = std::polar(std::exp(-radius_squared / kProbeRadiusSquared),
+                                    curvature * options.probe_phase_scale * radius_squared);
       probe.values.emplace_back(value);
       power += std::norm(value);
     }

@@ -34,7 +34,8 @@ struct SimulationOptions {
   double masked_pixel_fraction = 0.001;
   SimulatedObject object = SimulatedObject::kNoise;
   ScanPattern pattern = ScanPattern::kRaster;
-  double probe_scale = 1;                 ///< Magnifies the probe's amplitude and phase within the frame.
+  double probe_scale = 1;        ///< Magnifies the probe's amplitude and phase within the frame.
+  double probe_phase_scale = 1;  ///< Multiplies its phase. With `probe_scale` for both, the divergence stays.
   std::optional<uint64_t> position_seed;  ///< Replaces `seed` for the positions.
 
   friend bool operator==(const SimulationOptions&, const SimulationOptions&) = default;
