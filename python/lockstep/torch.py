@@ -124,7 +124,9 @@ class _ProcessGroup(distributed.ProcessGroup):  # type: ignore[misc]
         self._group.barrier()
         return _complete_work([])
 
-    def allreduce(self, tensors: Sequence[Tensor], opts: Any = None) -> Any:
+    def allreduce(self, tensors: Sequence[Tensor] | Tensor, opts: Any = None) -> Any:
+        if isinstance(tensors, Tensor):  # DistributedDataParallel.join uses this overload.
+            tensors = [tensors]
         values, copy_back = _view_contiguous(_get_only(tensors), is_reduced=True)
         self._group.allreduce(values, _find_reduction(opts), out=values)
         return self._complete_reduction(tensors[0], copy_back, opts)

@@ -76,10 +76,11 @@ def train_model(rank, group):
     layers = torch.nn.Sequential(torch.nn.Linear(4, 3), torch.nn.BatchNorm1d(3), torch.nn.Linear(3, 1))
     model = DistributedDataParallel(layers, process_group=group, find_unused_parameters=True)
     optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
-    for _ in range(5):
-        optimizer.zero_grad()
-        (model(torch.randn(8, 4)) - rank).square().mean().backward()
-        optimizer.step()
+    with model.join():
+        for _ in range(5 + rank % 2):
+            optimizer.zero_grad()
+            (model(torch.randn(8, 4)) - rank).square().mean().backward()
+            optimizer.step()
     return torch.nn.utils.parameters_to_vector(model.parameters())
 
 
