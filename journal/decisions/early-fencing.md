@@ -39,8 +39,37 @@ With the worker alone stopped, the next attempt was allocated after 2.32, 2.17 a
 A minimum of 1 s was tried first. It fenced as early as 0.65 s after the fault in the simulator, because the silence starts at the last ping and is counted in ticks. That left too little room above the
 pause of 0.5 s that must abort nothing. With 1.25 s the range is 0.9 to 1.25 s.
 
-The default stays at the worker timeout. A machine with a tenth of its CPU time, or a sudden queue on its outgoing link, is silent toward the leader and its peers alike, and only separate machines can show how often
-that lasts for 0.9 s. To measure it, run the main job with the setting and count the abort reason `has answered neither the leader nor its peers`.
+That version stayed off by default. It caused no abort in 9 scans on 100 machines that had up to 59% of their time stolen, and fenced a stopped machine after 1.14 s. But a sudden queue on a machine's link is silent toward the leader
+and its peers alike, and nine scans say little about a rule that is wrong by design.
+
+## A rule that can be the default
+
+| What looks like a failure | Options | Chosen |
+|---|---|---|
+| A queue toward the machine, or a retransmission: without acknowledgements, TCP sends no further heartbeat | The existing `LeaderProbe`, which begins up to 1.35 s after the queue; TCP heartbeats in each tick | A datagram in each tick. It also dates the silence to within 0.25 s, without rounding to the peers' ticks, so the timeout fell to 1 s |
+| A queue from the machine | A timeout that grows with the round trip, which a sudden queue precedes; peers report the data that they receive, which misses replicas and MPI | The leader asks all workers 0.2 s before the timeout, and each reads `tcpi_last_data_recv` of all its sockets. A full queue is delivering to somebody |
+| A process without CPU time on an overloaded host | No early fence on one host | The peer on that host reads the process's state |
+| A whole machine that does not run for 0.75 s | None: it is a pause | Only gangs that lose at most 10 s of work, and have no `max_attempts`, take that risk. For a gang without checkpoints, 1.5 s sooner is worth nothing |
+
+The query costs one message for each worker, and only when a peer has missed a node and its beacons have stopped. Data to a client is not seen. Neither is the process of a worker in another network namespace of the same host.
+
+Seconds from the fault to the next allocation:
+
+| | Before | Now |
+|---|---|---|
+| Simulator, 24 nodes: 1, 4 or 5 machines cut off, 12 cases | 2.5 by default | 0.80 to 1.00, with one restart |
+| 8 workers in network namespaces: cut off; stopped | 2.5 by default | 0.90, 1.00; 1.02, 0.94 |
+| The same, with the leader killed too | 2.5 to 2.6 | 2.48, 2.58 |
+
+In those namespaces, a gang with an allreduce of 4 MB and a checkpoint every five rounds had one link limited at a random moment. At 20 Mbit/s with queues of 0.05 and 3 s, and at 5 Mbit/s with 3 s, the beacons sufficed.
+At 10 Mbit/s with 1.5 s, another worker's sign of life prevented the fence. Each is one run.
+
+**Racks.** The heartbeats of machines that fail together are up to 0.5 s apart, so a retry at the first one's timeout could choose the others, and wait for their loss. An early fence therefore suspects every worker that has been silent for 0.7 s.
+
+## The wait for the previous ranks
+
+On 100 machines, a killed rank was fenced after 32 ms, the retry waited 146 ms for the other ranks' exit, and its wire-up took 76 ms. The fence and the allocation can share one etcd transaction, so that wait was the engine's largest part.
+It [shortens the exit](path-probes.md#the-abort-after-a-crash) of 3,200 ranks on one host by about 0.1 s, but a killed worker never had it. A retry after a killed rank now starts at once, unless the ranks request GPUs or memory.
 
 ## Spares
 
@@ -51,4 +80,4 @@ A node used to leave its worker after any failure of a process, and thereby lost
 ## What remains
 
 - A failed rack whose nodes have only each other as peers is not reported, so a new leader waits for it as before.
-- A worker that can send but not receive is heard by the leader until its connection stalls, so the fence timeout does not help.
+- A worker that can send but not receive still sends beacons, so the fence timeout does not help.

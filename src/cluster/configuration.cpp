@@ -81,7 +81,7 @@ HealthTimeouts read_timeouts(TomlReader& reader) {
       read_timeout("link_timeout_milliseconds", timeouts.worker_timeout, kMaximumLinkTimeout,
                    std::max(timeouts.link_timeout, timeouts.worker_timeout));
   timeouts.fence_timeout = read_timeout("fence_timeout_milliseconds", kMinimumFenceTimeout,
-                                        timeouts.worker_timeout, timeouts.worker_timeout);
+                                        timeouts.worker_timeout, timeouts.get_default_fence_timeout());
   return timeouts;
 }
 

@@ -76,7 +76,7 @@ std::vector<proto::Datagram::Probe> LinkMonitor::handle_tick(TimePoint now) {
   const Duration probe_delay = std::clamp(std::exchange(watched_link_count_, 0) * kProbeDelayPerLink,
                                           kHeartbeatInterval, timeouts_.link_timeout / 4);
   std::vector<proto::Datagram::Probe> probes;
-  has_new_long_silence_ = false;
+  has_new_silence_ = false;
   for (auto& [peer, link] : links_) {
     watched_link_count_ += is_watched(link) ? 1 : 0;
     const bool is_probe_due = !link.has_answered || has_elapsed(link.silence_start_time, probe_delay);
@@ -84,8 +84,7 @@ std::vector<proto::Datagram::Probe> LinkMonitor::handle_tick(TimePoint now) {
       link.first_probe_time = clock_.get_active_time();
     if (!link.first_probe_time) continue;
     link.state = compute_state(link);
-    if (has_missed_probe(link) && has_elapsed(link.silence_start_time, timeouts_.fence_timeout))
-      has_new_long_silence_ |= !std::exchange(link.has_long_silence, true);
+    if (has_missed_probe(link)) has_new_silence_ |= !std::exchange(link.is_silence_known, true);
     *probes.emplace_back().mutable_target() = peer;
     probes.back().set_probe_id(seed_ + clock_.get_active_time().count());
   }

@@ -38,8 +38,8 @@ class LinkMonitor {
   proto::HealthReport take_report();
   /// Returns the silence of each watched peer that has answered before, and has now missed a probe.
   std::map<WorkerId, Duration> list_silences() const;
-  /// Whether one of those silences has reached the fence timeout in the latest tick.
-  bool has_new_long_silence() const { return has_new_long_silence_; }  ///< Call on the thread of handle_tick.
+  /// Whether one of those silences has begun in the latest tick.
+  bool has_new_silence() const { return has_new_silence_; }  ///< Call on the thread of handle_tick.
 
  private:
   /// All times are active times.
@@ -51,7 +51,7 @@ class LinkMonitor {
     bool has_answered = false;
     bool is_failure_confirmed = false;
     bool needs_report = false;
-    bool has_long_silence = false;
+    bool is_silence_known = false;
     proto::LinkState state = proto::LINK_STATE_REACHABLE;
   };
 
@@ -80,7 +80,7 @@ class LinkMonitor {
   ActiveClock clock_;
   std::map<proto::WorkerAddress, Link, AddressOrder> links_;
   int64_t watched_link_count_ = 0;
-  bool has_new_long_silence_ = false;
+  bool has_new_silence_ = false;
 };
 
 }  // namespace lockstep

@@ -1,6 +1,8 @@
 // All timeouts of failure detection (docs/failure-detection.md).
 #pragma once
 
+#include <algorithm>
+
 #include "lockstep/types.h"
 
 namespace lockstep {
@@ -19,20 +21,23 @@ inline constexpr Duration kWorkerLeaseDuration = std::chrono::seconds(9);
 inline constexpr Duration kWitnessLeaseDuration = std::chrono::seconds(5);
 /// A pause of 0.5 s between two heartbeats must not exceed the suspicion timeout.
 inline constexpr Duration kMinimumWorkerTimeout = 4 * kHeartbeatInterval;
-/// Gang nodes ping their neighbours in each tick, and measure silence in ticks, so a pause of 0.5 s stays
-/// below this.
-inline constexpr Duration kMinimumFenceTimeout = 5 * kProbeInterval;
+/// Gang nodes send a beacon in each tick, so a pause of 0.5 s stays one tick below this.
+inline constexpr Duration kMinimumFenceTimeout = 4 * kProbeInterval;
+/// Data from a silent worker's machine shows that it runs, if it has arrived within this time.
+inline constexpr Duration kSignOfLifeDuration = std::chrono::milliseconds(400);
 inline constexpr Duration kMaximumLinkTimeout = kGangLeaseDuration - kHeartbeatInterval;
 
 /// Set in the coordinators' configuration. Workers receive them when they register.
 struct HealthTimeouts {
   Duration worker_timeout = std::chrono::milliseconds(2500);  ///< For a silence that no delay explains.
   Duration link_timeout = std::chrono::seconds(8);            ///< For any other silence.
-  /// A gang is fenced when both the leader and a peer have missed a node for this long, even before the
-  /// worker is lost. 1.25 s halves the cost of a silent machine. It is off, at the worker timeout, until
-  /// false aborts have been measured on separate machines (journal/decisions/early-fencing.md).
-  Duration fence_timeout = worker_timeout;
+  /// A gang with a recent checkpoint is fenced when no worker has heard one of its nodes for this long, even
+  /// before that worker is lost (journal/decisions/early-fencing.md). Only the leader uses it.
+  Duration fence_timeout = get_default_fence_timeout();
 
+  Duration get_default_fence_timeout() const {
+    return std::max(kMinimumFenceTimeout, worker_timeout * 2 / 5);
+  }
   /// After this silence a peer is avoided, but nothing fails.
   Duration get_suspicion_timeout() const { return worker_timeout / 2; }
 };

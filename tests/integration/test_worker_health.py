@@ -107,3 +107,19 @@ def test_reported_node_is_quarantined_until_it_is_released(cluster, client):
         source.map_gang(lambda gang, _: gang.report_defective_node(None, "the checksum differs"), 2).collect()
     cluster.run("release", "4")
     assert list_quarantined_workers() == []
+
+
+def test_gang_with_a_checkpoint_keeps_its_other_nodes_when_a_worker_is_stopped(cluster, client):
+    worker_pids = {worker["worker_id"]: worker["pid"] for worker in cluster.get_status()["workers"]}
+
+    def stop_last_worker(gang, _):
+        if gang.restore_checkpoint().round_number == 0:
+            gang.save_checkpoint(1)
+            gang.wait_for_checkpoint()
+            gang.barrier()
+            if gang.rank == gang.rank_count - 1:
+                os.kill(worker_pids[int(os.environ["LOCKSTEP_WORKER_ID"])], signal.SIGSTOP)
+            signal.pause()
+        yield gang.is_new_node
+
+    assert client.parallelize([0]).map_gang(stop_last_worker, 6).collect() == [False] * 4 + [True] * 2

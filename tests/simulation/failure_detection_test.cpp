@@ -79,32 +79,6 @@ TEST(SimulatedFailureDetectionTest, EarlierOverloadAndLossDoNotDelayTheAbortAfte
             3);
 }
 
-TEST(SimulatedFailureDetectionTest, FenceTimeoutRestartsTheGangBeforeItsWorkerIsLost) {
-  for (const Duration phase : {0ms, 100ms, 200ms, 300ms, 400ms}) {
-    SimulatedScan scan(kRankCount, /*coordinator_count=*/1, {.fence_timeout = kMinimumFenceTimeout});
-    start_long_gang(scan);
-    scan.kernel.run_for(phase);
-    const double abort_seconds = measure_abort_seconds(scan, [](SimulatedCluster& cluster) {
-      cluster.world.network.isolate_machine(kMachine, kFaultDuration);
-    });
-    EXPECT_LE(abort_seconds, 1.5);
-    const proto::StageInfo stage = scan.get_gang_stage();
-    ASSERT_EQ(stage.attempts_size(), 2);
-    EXPECT_LE(stage.attempts(1).allocation_time() - stage.attempts(0).end_time(), 0.01);
-    EXPECT_THAT(scan.list_workers("quarantined"), testing::IsEmpty());
-  }
-}
-
-TEST(SimulatedFailureDetectionTest, PausesOfHalfASecondStayBelowTheShortestFenceTimeout) {
-  SimulatedScan scan(kRankCount, /*coordinator_count=*/1, {.fence_timeout = kMinimumFenceTimeout});
-  start_long_gang(scan);
-  for (int repetition = 0; repetition < 40; ++repetition) {
-    scan.kernel.pause_process(scan.cluster.workers.at({kMachine.value})->get_lifetime(), 500ms);
-    scan.kernel.run_for(scan.kernel.draw_duration(1s, 2s));
-  }
-  EXPECT_EQ(scan.get_gang_stage().attempts(0).state(), proto::ATTEMPT_STATE_RUNNING);
-}
-
 TEST(SimulatedFailureDetectionTest, NewLeaderDoesNotWaitForANodeThatFailedWithItsPredecessor) {
   for (const bool is_leader_paused : {false, true}) {
     for (const Duration phase : {0ms, 300ms, 700ms}) {

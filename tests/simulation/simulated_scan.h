@@ -14,12 +14,12 @@ inline constexpr Duration kFaultDuration = 1000s;
 /// A gang reserves all workers but five while one task, which represents the scan, produces its input.
 class SimulatedScan {
  public:
-  explicit SimulatedScan(uint32_t rank_count, uint32_t coordinator_count = 1, HealthTimeouts timeouts = {})
+  explicit SimulatedScan(uint32_t rank_count, uint32_t coordinator_count = 1,
+                         const std::function<void(proto::Stage&)>& configure_gang = nullptr)
       : cluster(kernel, {.slot_counts = std::vector<uint32_t>(rank_count + 5, 1),
                          .coordinator_count = coordinator_count,
                          .minimum_task_duration = kScanDuration,
-                         .maximum_task_duration = kScanDuration,
-                         .timeouts = timeouts}) {
+                         .maximum_task_duration = kScanDuration}) {
     kernel.run_for(3s);
     proto::JobSpec spec = make_single_stage_job("scan", proto::STAGE_KIND_TASK, 1);
     spec.mutable_stages(0)->set_is_output(false);
@@ -29,6 +29,7 @@ class SimulatedScan {
     gang.add_inputs()->set_stage_index(0);
     gang.set_is_output(true);
     gang.set_reserves_slots(true);
+    if (configure_gang) configure_gang(gang);
     job_.emplace(cluster.world, client_, spec);
   }
 

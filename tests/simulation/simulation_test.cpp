@@ -50,6 +50,7 @@ TEST(SimulationTest, KeepsPromisesUnderRandomFaults) {
                                       "worker's write failed",
                                       "worker quarantined",
                                       "straggler replaced",
+                                      "gang fenced before its worker was lost",
                                       "gang launched with fewer ranks",
                                       "seed in which nothing may abort",
                                       "fault: transaction applied after its timeout",

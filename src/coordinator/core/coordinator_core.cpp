@@ -35,6 +35,7 @@ class LeaderCore final : public CoordinatorCore {
 
   std::optional<proto::Datagram> handle_datagram(const proto::Datagram& datagram, TimePoint now) override {
     context_.clock.set_time(now);
+    if (datagram.has_beacon()) context_.membership.record_sign_of_life({datagram.beacon().worker_id()});
     if (!datagram.has_leader_probe()) return std::nullopt;
     proto::Datagram answer;
     answer.mutable_leader_answer()->set_epoch(context_.options.epoch);

@@ -153,6 +153,19 @@ Result<std::map<uint64_t, OpenSocket>> list_open_sockets() {
   return sockets;
 }
 
+Result<std::set<std::string>> list_recent_senders(Duration duration) {
+  std::set<std::string> addresses;
+  const auto add_socket = [&](const inet_diag_msg& description, const TcpStatistics& statistics) {
+    // Until the first data, the time counts from the handshake, which the kernel of a stopped process
+    // answers.
+    if (statistics.info.tcpi_data_segs_in > 0 &&
+        std::chrono::milliseconds(statistics.info.tcpi_last_data_recv) <= duration)
+      addresses.insert(format_peer_address(description));
+  };
+  LOCKSTEP_RETURN_IF_ERROR(visit_sockets(1U << kEstablishedState, add_socket));
+  return addresses;
+}
+
 void ConnectionProgress::add_sample(const TcpSample& sample, Duration active_time) {
   const bool has_delivered = std::exchange(acknowledged_size_bytes_, sample.acknowledged_size_bytes) !=
                              sample.acknowledged_size_bytes;

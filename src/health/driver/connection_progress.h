@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "common/file_descriptor.h"
 #include "lockstep/types.h"
@@ -39,6 +40,10 @@ struct OpenSocket {
 
 /// Returns the established and the listening TCP sockets of this network namespace, by inode number.
 Result<std::map<uint64_t, OpenSocket>> list_open_sockets();
+
+/// Returns the addresses from which a TCP socket of this network namespace has received data within
+/// `duration`.
+Result<std::set<std::string>> list_recent_senders(Duration duration);
 
 /// Detects a TCP connection that delivers nothing, which answered datagrams would hide. An idle connection is
 /// healthy. So is one whose receiver does not read; TCP_USER_TIMEOUT would fail that connection too.

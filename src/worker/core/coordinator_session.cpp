@@ -121,6 +121,13 @@ void CoordinatorSession::send_probe(size_t coordinator_index, bool may_be_cut_of
   host_.send_datagram_to_coordinator(coordinator_index, datagram);
 }
 
+void CoordinatorSession::send_beacon() {
+  if (!is_registered()) return;
+  proto::Datagram datagram;
+  datagram.mutable_beacon()->set_worker_id(worker_id_.value);
+  host_.send_datagram_to_coordinator(coordinator_index_, datagram);
+}
+
 void CoordinatorSession::send_event(proto::WorkerEvent event) {
   proto::WorkerMessage message;
   message.set_incarnation(incarnation_);

@@ -27,6 +27,8 @@ class CoordinatorSession {
   /// Whether the answer to a heartbeat or registration is overdue.
   bool is_coordinator_silent() const;
 
+  /// Tells the leader that this worker runs, if it is registered.
+  void send_beacon();
   /// Requires is_registered().
   void send_event(proto::WorkerEvent event);
   bool is_registered() const { return state_ == State::kRegistered; }

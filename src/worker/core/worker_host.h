@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "common/identifiers.h"
 #include "worker/core/gang_host.h"
 
@@ -21,6 +23,9 @@ class WorkerHost {
                                        const proto::Datagram& datagram) = 0;
   /// Returns the bytes that this machine has received from other machines, modulo 2^32.
   virtual uint32_t count_received_bytes() = 0;
+  /// Returns the targets from whose machines any process of this one has received data within
+  /// kSignOfLifeDuration, and those on this machine that are not stopped.
+  virtual std::set<WorkerId> find_signs_of_life(const proto::SilenceQuery& /*query*/) { return {}; }
 
   /// Passes the delivery rate to each peer to add_measurement. Cancels the previous call's measurements.
   virtual void measure_throughput(std::vector<proto::WorkerAddress> peers) = 0;

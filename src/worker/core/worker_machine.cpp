@@ -45,7 +45,7 @@ WorkerMachine::WorkerMachine(WorkerHost& host, LinkMonitor& monitor, WorkerMachi
 
 void WorkerMachine::handle_tick(TimePoint now) {
   health_.handle_tick(now);
-  if (session_.handle_tick(now) || (is_registered() && monitor_.has_new_long_silence())) {
+  if (session_.handle_tick(now) || (is_registered() && monitor_.has_new_silence())) {
     proto::WorkerEvent event;
     *event.mutable_heartbeat() = health_.make_heartbeat(now);
     event.mutable_heartbeat()->set_leader_seconds(leader_seconds_);
@@ -53,8 +53,10 @@ void WorkerMachine::handle_tick(TimePoint now) {
   }
   std::erase_if(gangs_,
                 [](const auto& entry) { return entry.second.state() == GangMachine::State::kReleased; });
-  isolation_.handle_tick(
-      now, std::ranges::any_of(gangs_, [](const auto& entry) { return entry.second.is_active(); }));
+  const bool has_active_gang =
+      std::ranges::any_of(gangs_, [](const auto& entry) { return entry.second.is_active(); });
+  if (has_active_gang) session_.send_beacon();
+  isolation_.handle_tick(now, has_active_gang);
   if (isolation_.is_isolated()) abort_isolated_gangs();
   for (auto& [attempt_id, gang] : gangs_) gang.handle_tick(now);
 }
@@ -117,8 +119,7 @@ void WorkerMachine::handle_accepted(const proto::WorkerAccepted& acceptance) {
   HealthTimeouts timeouts;
   if (acceptance.worker_timeout_seconds() > 0) {
     timeouts = {.worker_timeout = from_seconds(acceptance.worker_timeout_seconds()),
-                .link_timeout = from_seconds(acceptance.link_timeout_seconds()),
-                .fence_timeout = from_seconds(acceptance.fence_timeout_seconds())};
+                .link_timeout = from_seconds(acceptance.link_timeout_seconds())};
   }
   if (!session_.complete_registration(timeouts)) return;
   description_.clear_follows_planned_stop();
@@ -154,6 +155,8 @@ void WorkerMachine::execute_command(proto::Command& command, TimePoint now) {
       return isolation_.set_witnesses(std::move(*command.mutable_set_witnesses()));
     case proto::Command::kTestWorker:
       return health_.start_test(command.test_worker(), now);
+    case proto::Command::kSilenceQuery:
+      return answer_silence_query(command.silence_query());
     case proto::Command::kDefineStage:
       return define_stage(std::move(*command.mutable_define_stage()));
     case proto::Command::kPrefetchProgram:
@@ -193,6 +196,18 @@ void WorkerMachine::execute_command(proto::Command& command, TimePoint now) {
       return host_.handle_storage_command(command.storage());
     default:
       return;
+  }
+}
+
+void WorkerMachine::answer_silence_query(const proto::SilenceQuery& query) {
+  const std::set<WorkerId> running_ids = host_.find_signs_of_life(query);
+  for (const proto::SilenceQuery::Target& target : query.targets()) {
+    proto::WorkerEvent event;
+    proto::SilenceAnswer& answer = *event.mutable_silence_answer();
+    answer.set_worker_id(target.worker_id());
+    answer.set_query_number(target.query_number());
+    answer.set_has_sign_of_life(running_ids.contains({target.worker_id()}));
+    if (answer.has_sign_of_life() || target.needs_answer()) send_event(std::move(event));
   }
 }
 

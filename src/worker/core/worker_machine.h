@@ -72,6 +72,7 @@ class WorkerMachine {
   void handle_accepted(const proto::WorkerAccepted& acceptance);
   /// Moves one page of `unreported_tasks_` to `tasks`. Returns whether further ones remain.
   bool take_finished_tasks(google::protobuf::RepeatedPtrField<proto::TaskFinished>& tasks);
+  void answer_silence_query(const proto::SilenceQuery& query);
   void define_stage(proto::DefineStage definition);
   void release_job(JobId job_id);
   void launch_gang(proto::LaunchGang launch, TimePoint now);

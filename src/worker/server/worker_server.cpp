@@ -25,6 +25,7 @@
 #include "worker/server/output_forwarder.h"
 #include "worker/server/program_cache.h"
 #include "worker/server/retained_memory.h"
+#include "worker/server/signs_of_life.h"
 #include "worker/server/stateful_services.h"
 #include "worker/server/task_driver.h"
 #include "worker/server/throughput_meter.h"
@@ -97,6 +98,8 @@ class WorkerServer final : public WorkerHost {
             {configuration_.listen_host, configuration_.gang_port},
             [this](const proto::Datagram& datagram) { return machine_->handle_datagram(datagram); }));
     description.mutable_address()->set_gang_port(gang_port);
+    for (const std::string& address : list_interface_addresses())
+      description.add_interface_addresses(address);
     description.set_follows_planned_stop(remove_planned_stop_marker(configuration_.data_directory));
     log_info("worker started: worker_id={} slot_count={} gang_port={} storage_port={}",
              configuration_.worker_id, configuration_.slot_count, gang_port, storage_->get_port());
@@ -137,6 +140,10 @@ class WorkerServer final : public WorkerHost {
   }
 
   uint32_t count_received_bytes() override { return lockstep::count_received_bytes(); }
+
+  std::set<WorkerId> find_signs_of_life(const proto::SilenceQuery& query) override {
+    return lockstep::find_signs_of_life(query);
+  }
 
   void measure_throughput(std::vector<proto::WorkerAddress> peers) override {
     throughput_meter_.measure_peers(std::move(peers));

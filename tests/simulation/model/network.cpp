@@ -54,7 +54,8 @@ bool Network::draw_loss(MachineId source, MachineId target) {
 Duration Network::draw_latency(MachineId source, MachineId target) {
   constexpr double kQueuePeriodSeconds = 5;
   const double queue_fraction = std::abs(2 * std::fmod(kernel_.get_seconds() / kQueuePeriodSeconds, 1) - 1);
-  Duration latency = kernel_.draw_duration(100us, 3ms) + conditions_[target].inbound_queue_delay;
+  Duration latency = kernel_.draw_duration(100us, 3ms) + conditions_[target].inbound_queue_delay +
+                     conditions_[source].outbound_queue_delay;
   for (const LinkConditions& link : {conditions_[source], conditions_[target]})
     latency += link.delay + from_seconds(queue_fraction * to_seconds(link.maximum_queue_delay));
   return latency;
@@ -68,6 +69,12 @@ void Network::cut_link(MachineId source, MachineId target, Duration duration) {
 void Network::isolate_machine(MachineId machine, Duration duration) {
   TimePoint& end_time = isolation_end_times_[machine];
   end_time = std::max(end_time, kernel_.get_time() + duration);
+}
+
+bool Network::has_received_data(MachineId source, MachineId target, Duration duration) {
+  if (conditions_[source].bulk_receiver == target && !is_cut(source, target)) return true;
+  const auto entry = delivery_times_.find({source, target});
+  return entry != delivery_times_.end() && kernel_.get_time() - entry->second <= duration;
 }
 
 bool Network::is_cut(MachineId source, MachineId target) const {
@@ -124,6 +131,7 @@ void Network::transmit_frame(const std::shared_ptr<Pipe>& pipe) {
 
 void Network::deliver_frame(Pipe& pipe, std::optional<std::string> frame) {
   Socket* socket = frame ? pipe.receiver : std::exchange(pipe.receiver, nullptr);
+  delivery_times_[{pipe.source, pipe.target}] = kernel_.get_time();
   // The callbacks are copied, because they may destroy the socket.
   kernel_.schedule_action(socket->lifetime_, {}, [socket, frame = std::move(frame)] {
     if (frame) {

@@ -18,7 +18,9 @@ struct LinkConditions {
   /// Bulk data repeatedly fills and drains the link's queue, which adds up to this delay.
   Duration maximum_queue_delay{};
   double loss_probability = 0;
-  Duration inbound_queue_delay{};  ///< Only of the packets to the machine.
+  Duration inbound_queue_delay{};   ///< Only of the packets to the machine.
+  Duration outbound_queue_delay{};  ///< Only of those from it. The queue holds bulk data for `bulk_receiver`.
+  MachineId bulk_receiver;
 };
 
 /// One end of a connection. Destruction closes it after the frames that were sent, also inside a callback.
@@ -82,6 +84,8 @@ class Network {
   /// Holds the frames from `source` to `target` for `duration`.
   void cut_link(MachineId source, MachineId target, Duration duration);
   void isolate_machine(MachineId machine, Duration duration);
+  /// Whether `target` has received a frame from `source` within `duration`, or receives its bulk data.
+  bool has_received_data(MachineId source, MachineId target, Duration duration);
   bool can_exchange(MachineId first, MachineId second) const {
     return !is_cut(first, second) && !is_cut(second, first);
   }
@@ -107,6 +111,7 @@ class Network {
   std::map<std::pair<MachineId, MachineId>, TimePoint> cut_end_times_;
   std::map<MachineId, TimePoint> isolation_end_times_;
   std::map<MachineId, LinkConditions> conditions_;
+  std::map<std::pair<MachineId, MachineId>, TimePoint> delivery_times_;
   double fault_probability_ = 0;
 };
 

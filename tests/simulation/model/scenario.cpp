@@ -18,7 +18,6 @@ ClusterShape draw_cluster_shape(Kernel& kernel, const ScenarioOptions& options) 
   const bool is_large = kernel.draw_boolean(0.1);
   shape.slot_counts.resize(is_large ? (kernel.draw_boolean(0.05) ? 100 : 13) : kernel.draw_integer(4, 6));
   for (uint32_t& slot_count : shape.slot_counts) slot_count = is_large ? 1 : kernel.draw_integer(1, 3);
-  if (options.fences_early) shape.timeouts.fence_timeout = kMinimumFenceTimeout;
   if (options.has_storage_faults) shape.stream_replication_factor = kernel.draw_integer(2, 3);
   return shape;
 }

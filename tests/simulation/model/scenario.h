@@ -15,7 +15,6 @@ struct ScenarioOptions {
   bool prints_trace = false;  ///< Prints the events to standard error.
   /// Adds full, failing, hung and corrupt disks, and gives half of the clusters three stream replicas.
   bool has_storage_faults = false;
-  bool fences_early = false;  ///< Uses the shortest fence timeout.
 };
 
 ScenarioResult run_scenario(uint64_t seed, const ScenarioOptions& options = {});

@@ -84,6 +84,17 @@ uint32_t SimulatedWorker::count_received_bytes() {
   return received_size_bytes_;
 }
 
+std::set<WorkerId> SimulatedWorker::find_signs_of_life(const proto::SilenceQuery& query) {
+  std::set<WorkerId> worker_ids;
+  for (const proto::SilenceQuery::Target& target : query.targets()) {
+    if (world_.network.has_received_data(get_worker_machine({target.worker_id()}),
+                                         get_worker_machine(worker_id_), kSignOfLifeDuration))
+      worker_ids.insert({target.worker_id()});
+  }
+  if (!worker_ids.empty()) world_.kernel.count_branch("silent worker had a sign of life");
+  return worker_ids;
+}
+
 void SimulatedWorker::measure_throughput(std::vector<proto::WorkerAddress> peers) {
   const auto get_rate = [this](WorkerId worker_id) {
     return world_.network.get_conditions(get_worker_machine(worker_id)).bytes_per_second;

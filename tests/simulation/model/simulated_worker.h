@@ -53,6 +53,7 @@ class SimulatedWorker final : private WorkerHost {
   void schedule_tick();
   void send_datagram_to_worker(const proto::WorkerAddress& address, const proto::Datagram& datagram) override;
   uint32_t count_received_bytes() override;
+  std::set<WorkerId> find_signs_of_life(const proto::SilenceQuery& query) override;
   void send_storage_report(const storage::wire::WorkerStorageReport& report);
   void accept_peer(std::unique_ptr<Socket> socket, const std::string& hello);
   void route_early_connections();

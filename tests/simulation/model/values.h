@@ -11,9 +11,14 @@ namespace lockstep::simulation {
 
 /// Stage::function of a task stage whose every attempt writes different content.
 inline constexpr char kNondeterministicFunction[] = "nondeterministic";
+/// Stage::function of a gang that runs for minutes, with a checkpoint about every second.
+inline constexpr char kLongFunction[] = "long";
 
 /// A gang that replaces stragglers runs long enough for a restart to save time.
-inline uint64_t get_round_count(const proto::Stage& stage) { return stage.replaces_stragglers() ? 48 : 8; }
+inline uint64_t get_round_count(const proto::Stage& stage) {
+  if (stage.function() == kLongFunction) return 1000;
+  return stage.replaces_stragglers() ? 48 : 8;
+}
 inline uint64_t get_checkpoint_interval(const proto::Stage& stage) {
   return stage.replaces_stragglers() ? 8 : 2;
 }

@@ -6,12 +6,15 @@
 #include "common/failure_message.h"
 #include "common/gang_tree.h"
 #include "common/message_limits.h"
+#include "common/rank_resources.h"
 
 namespace lockstep::coordinator {
 namespace {
 
-// Exiting ranks have a low priority, so launching their successors would delay the release of their memory.
 constexpr Duration kMaximumReleaseWait = std::chrono::milliseconds(250);
+
+// An early fence saves 1.5 s, and discards this much work in vain if the worker was only paused.
+constexpr Duration kMaximumEarlyFenceLoss = std::chrono::seconds(10);
 
 // For the repair of the replicas that a commit lacks.
 constexpr Duration kCommitTimeout = std::chrono::seconds(60);
@@ -122,6 +125,7 @@ void GangStage::launch_attempt(const GangPlacement& placement) {
   record_start();
   connection_preparer_.set_enabled(false);
   record_uncommitted_inputs();
+  unsaved_work_start_time_ = context_.clock.get_active_time();
   stall_description_.clear();
   const AttemptId attempt_id = attempts_.start_attempt(
       placement, inputs_.compute_fingerprint(kAllPartitions).value(), std::exchange(ready_time_, 0));
@@ -338,6 +342,7 @@ void GangStage::apply_commit(const proto::CommitGang& commit) {
   stall_description_.clear();
   retry_policy_.record_checkpoint(attempts_.get_history());
   attempts_.record_commit(commit);
+  unsaved_work_start_time_ = context_.clock.get_active_time();
   if (!commit.is_output()) {
     batches_.release_batches();
     if (attempts_.is_awaiting_slots()) return;
@@ -385,8 +390,13 @@ void GangStage::handle_defective_node(const proto::Failure& failure) {
   owner_.fail_job({ErrorCode::kDefectiveNode, std::move(message)});
 }
 
-void GangStage::handle_silent_node(AttemptId attempt_id, WorkerId worker_id) {
-  if (!is_active_attempt(attempt_id)) return;
+bool GangStage::allows_early_fence(AttemptId attempt_id) const {
+  return is_active_attempt(attempt_id) && attempts_.get_last_commit() != nullptr &&
+         spec_.max_attempts() == 0 &&
+         context_.clock.get_active_time() - unsaved_work_start_time_ <= kMaximumEarlyFenceLoss;
+}
+
+void GangStage::handle_silent_node(WorkerId worker_id) {
   fail_attempt(make_worker_failure(
       worker_id,
       make_error(ErrorCode::kUnavailable, "worker {} has answered neither the leader nor its peers for {} s",
@@ -459,13 +469,19 @@ void GangStage::fail_attempt(const proto::Failure& failure) {
   retry_policy_.count_failure(failure, attempts_.get_history());
   attempts_.fence_attempt(failure);
   retry_delay_.start(retry_policy_.get_retry_delay(), [this] { request_plan(); });
+  if (should_await_release(failure)) release_wait_.start(kMaximumReleaseWait, [this] { request_plan(); });
+  request_plan();
+}
+
+bool GangStage::should_await_release(const proto::Failure& failure) const {
+  if (attempts_.is_released({attempts_.get_last_attempt().attempt_id()})) return false;
   // A silent suspect never reports its release. One that has closed a connection does, or is about to be
   // lost, and until then the reporter is degraded too.
-  const bool is_suspect_silent =
-      failure.has_suspect_worker_id() && failure.cause().kind() != proto::AbortCause::KIND_CONNECTION_FAILED;
-  if (!is_suspect_silent && !attempts_.is_released({attempts_.get_last_attempt().attempt_id()}))
-    release_wait_.start(kMaximumReleaseWait, [this] { request_plan(); });
-  request_plan();
+  if (failure.has_suspect_worker_id())
+    return failure.cause().kind() == proto::AbortCause::KIND_CONNECTION_FAILED;
+  // Exiting ranks still hold their GPUs and memory. Any other failure may be the first sign of a worker's.
+  const RankResources resources = get_rank_resources(spec_);
+  return !failure.is_killed() || resources.gpu_count > 0 || resources.memory_bytes > 0;
 }
 
 void GangStage::replace_straggler(const Finding& straggler) {

@@ -35,8 +35,10 @@ class GangStage final : public StageController {
   void handle_suspicion(AttemptId attempt_id, WorkerId worker_id) {
     if (is_active_attempt(attempt_id)) spares_.handle_suspicion(worker_id);
   }
-  /// The worker has reached the fence timeout, but is not lost.
-  void handle_silent_node(AttemptId attempt_id, WorkerId worker_id);
+  /// Whether the attempt is active, and so cheap to repeat that it need not wait for a silent worker's loss.
+  bool allows_early_fence(AttemptId attempt_id) const;
+  /// A worker of the active attempt has reached the fence timeout, but is not lost.
+  void handle_silent_node(WorkerId worker_id);
   void handle_batch_request(WorkerId worker_id, const proto::RequestBatches& request);
   void handle_commit(WorkerId worker_id, const proto::CommitGang& commit);
 
@@ -95,6 +97,7 @@ class GangStage final : public StageController {
   void handle_launch_timeout();
   /// Fences the active attempt and counts its failure.
   void fail_attempt(const proto::Failure& failure);
+  bool should_await_release(const proto::Failure& failure) const;
   /// Fails the job, because its checkpoints may be wrong. The report may come from a fenced attempt.
   void handle_defective_node(const proto::Failure& failure);
   /// These two fence the active attempt without counting a failure.
@@ -111,6 +114,7 @@ class GangStage final : public StageController {
   ScheduledCall retry_delay_{context_.clock};
   ScheduledCall release_wait_{context_.clock};  ///< Pending while a retry waits for the previous ranks' exit.
   double ready_time_ = 0;
+  Duration unsaved_work_start_time_{};  ///< The active time of the latest launch or commit.
   proto::Progress progress_;
   std::string stall_description_;
   bool has_defective_node_ = false;

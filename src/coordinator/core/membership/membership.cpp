@@ -10,6 +10,8 @@ constexpr Duration kMinimumAnswerInterval = std::chrono::milliseconds(700);
 constexpr size_t kMaximumFastContactWorkerCount = 128;
 /// A worker that receives nothing still sends one heartbeat after the cut, which delays its timeout.
 constexpr Duration kCutOffTimeoutReduction = std::chrono::milliseconds(100);
+/// At the shortest fence timeout of one node, all workers that failed with it have been silent for longer.
+constexpr Duration kOverdueSilence = kHeartbeatInterval + 2 * kTickTolerance;
 constexpr uint32_t kMaximumSlotCount = 65'536;
 constexpr size_t kMaximumWorkerRecordSizeBytes = 16'384;
 
@@ -77,6 +79,7 @@ void Membership::accept_worker(WorkerConnection connection, const proto::Registe
   Worker& worker = workers_[worker_id];
   close_connection(worker);
   worker.connection = connection;
+  worker.interface_addresses = registration.interface_addresses();
   worker_ids_by_connection_[connection.connection_id] = worker_id;
 
   proto::WorkerRecord record = make_worker_record(registration);
@@ -93,7 +96,6 @@ void Membership::accept_worker(WorkerConnection connection, const proto::Registe
   proto::Command command;
   command.mutable_worker_accepted()->set_worker_timeout_seconds(to_seconds(options_.timeouts.worker_timeout));
   command.mutable_worker_accepted()->set_link_timeout_seconds(to_seconds(options_.timeouts.link_timeout));
-  command.mutable_worker_accepted()->set_fence_timeout_seconds(to_seconds(options_.timeouts.fence_timeout));
   command.mutable_worker_accepted()->set_confirmation_age_seconds(
       to_seconds(options_.get_confirmation_age()));
   outbox_.send_command(connection, command);
@@ -101,7 +103,7 @@ void Membership::accept_worker(WorkerConnection connection, const proto::Registe
 
 void Membership::record_activity(WorkerId worker_id) {
   Worker& worker = workers_.at(worker_id);
-  worker.last_activity_time = clock_.get_active_time();
+  worker.sign_of_life_time = worker.last_activity_time = clock_.get_active_time();
   worker.is_cut_off = false;
   worker.peer_silence = {};
   last_activity_time_ = worker.last_activity_time;
@@ -163,7 +165,7 @@ bool Membership::has_link_failed(const proto::LinkReport& link) const {
 void Membership::disconnect_worker(WorkerId worker_id) {
   Worker& worker = workers_.at(worker_id);
   close_connection(worker);
-  worker.last_activity_time = clock_.get_active_time();
+  worker.sign_of_life_time = worker.last_activity_time = clock_.get_active_time();
   set_state(worker_id, worker, State::kSuspect);
 }
 
@@ -194,7 +196,7 @@ std::vector<WorkerId> Membership::check_workers() {
     if (worker.state == State::kLost) continue;
     update_draining(worker_id, worker);
     const Duration silence = clock_.get_active_time() - worker.last_activity_time;
-    if (silence >= std::min(options_.timeouts.get_suspicion_timeout(), options_.timeouts.fence_timeout)) {
+    if (silence >= options_.timeouts.get_suspicion_timeout()) {
       set_state(worker_id, worker, State::kSuspect);
       suspects.push_back(worker_id);
     }
@@ -232,11 +234,20 @@ bool Membership::is_missed_by_peer(WorkerId worker_id, Duration timeout) const {
   return workers_.at(worker_id).peer_silence + kTickTolerance >= timeout;
 }
 
-bool Membership::has_reached_fence_timeout(WorkerId worker_id) const {
+void Membership::record_sign_of_life(WorkerId worker_id) {
+  if (is_known(worker_id)) workers_.at(worker_id).sign_of_life_time = clock_.get_active_time();
+}
+
+Duration Membership::get_unexplained_silence(WorkerId worker_id) const {
   const Worker& worker = workers_.at(worker_id);
-  const Duration timeout = options_.timeouts.fence_timeout;
-  return is_missed_by_peer(worker_id, timeout) && !may_be_slow(worker) &&
-         clock_.get_active_time() - worker.last_activity_time >= timeout;
+  return may_be_slow(worker) ? Duration{} : clock_.get_active_time() - worker.sign_of_life_time;
+}
+
+void Membership::suspect_overdue_workers() {
+  for (auto& [worker_id, worker] : workers_) {
+    if (worker.state == State::kLive && get_unexplained_silence(worker_id) >= kOverdueSilence)
+      set_state(worker_id, worker, State::kSuspect);
+  }
 }
 
 bool Membership::may_be_slow(const Worker& worker) const {

@@ -53,8 +53,12 @@ class Membership {
   bool record_peer_silence(WorkerId worker_id, Duration silence);
   /// Whether a peer has reported a silence of `timeout` since this leader last heard the worker.
   bool is_missed_by_peer(WorkerId worker_id, Duration timeout) const;
-  /// Whether this leader and a peer have missed the worker for the fence timeout, and no delay explains that.
-  bool has_reached_fence_timeout(WorkerId worker_id) const;
+  /// Records a beacon or another worker's evidence, neither of which postpones the worker's loss.
+  void record_sign_of_life(WorkerId worker_id);
+  /// Returns the time since the worker's last message or sign of life, or zero if a delay could explain it.
+  Duration get_unexplained_silence(WorkerId worker_id) const;
+  /// Suspects every worker whose heartbeat is overdue, until its next message.
+  void suspect_overdue_workers();
   /// Whether an overload or a partition of the leader was likely within the last worker_timeout.
   bool has_recent_correlated_silence() const;
 
@@ -70,6 +74,9 @@ class Membership {
   bool is_lost(WorkerId worker_id) const { return workers_.at(worker_id).state == State::kLost; }
   const proto::WorkerAddress& get_address(WorkerId worker_id) const;
   const proto::WorkerRecord& get_record(WorkerId worker_id) const { return workers_.at(worker_id).record; }
+  const google::protobuf::RepeatedPtrField<std::string>& get_interface_addresses(WorkerId worker_id) const {
+    return workers_.at(worker_id).interface_addresses;
+  }
   std::vector<WorkerId> list_suspect_workers() const { return list_workers(State::kSuspect); }
   std::vector<WorkerId> list_live_workers() const { return list_workers(State::kLive); }
 
@@ -88,7 +95,9 @@ class Membership {
     proto::WorkerRecord record;
     State state = State::kLost;
     std::optional<WorkerConnection> connection;
+    google::protobuf::RepeatedPtrField<std::string> interface_addresses;
     Duration last_activity_time{};
+    Duration sign_of_life_time{};
     Duration last_answer_time{};
     double acknowledged_unix_time = 0;  ///< The worker has received the answer that was sent then.
     Duration congestion_end_time{};     ///< Until then, its latest probe shows that it is only slow.

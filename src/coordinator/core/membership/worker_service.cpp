@@ -194,7 +194,14 @@ void WorkerService::handle_event(WorkerId worker_id, const proto::WorkerEvent& e
       if (event.heartbeat().has_report())
         context_.health_service.handle_report(worker_id, event.heartbeat().report());
       for (const auto& [peer_id, seconds] : event.heartbeat().peer_silences())
-        handle_peer_silence({peer_id}, from_seconds(seconds));
+        handle_peer_silence(worker_id, {peer_id}, from_seconds(seconds));
+      break;
+    case proto::WorkerEvent::kSilenceAnswer:
+      if (silences_.record_answer(event.silence_answer())) {
+        context_.outbox.add_log_line(
+            fmt::format("silent worker still runs: worker_id={} reporting_worker_id={}",
+                        event.silence_answer().worker_id(), worker_id));
+      }
       break;
     case proto::WorkerEvent::kGangLaunched:
       if (GangStage* stage = find_gang_stage(event.gang_launched().attempt_id())) {
@@ -320,23 +327,29 @@ void WorkerService::check_workers() {
     handle_worker_lost(worker_id, fmt::format("it sent no heartbeat for at least {} s",
                                               to_seconds(context_.options.timeouts.worker_timeout)));
   }
-  std::erase_if(missed_workers_, [this](WorkerId worker_id) {
-    const Membership& membership = context_.membership;
-    if (membership.is_lost(worker_id) || !membership.is_missed_by_peer(worker_id, kProbeInterval))
-      return true;
-    if (!membership.has_reached_fence_timeout(worker_id)) return false;
-    for (const AttemptId attempt_id : context_.attempts.list_attempts(worker_id)) {
-      if (GangStage* stage = find_gang_stage(attempt_id.value))
-        stage->handle_silent_node(attempt_id, worker_id);
-    }
-    return true;
-  });
+  fence_silent_nodes();
 }
 
-void WorkerService::handle_peer_silence(WorkerId worker_id, Duration silence) {
-  if (!context_.membership.record_peer_silence(worker_id, silence) ||
-      !missed_workers_.insert(worker_id).second)
-    return;
+void WorkerService::fence_silent_nodes() {
+  const auto list_gangs = [this](WorkerId worker_id) {
+    std::vector<GangStage*> stages;
+    for (const AttemptId attempt_id : context_.attempts.list_attempts(worker_id)) {
+      GangStage* stage = find_gang_stage(attempt_id.value);
+      if (stage != nullptr && stage->allows_early_fence(attempt_id)) stages.push_back(stage);
+    }
+    return stages;
+  };
+  const std::vector<WorkerId> failed_ids =
+      silences_.find_failed_workers([&](WorkerId worker_id) { return !list_gangs(worker_id).empty(); });
+  // The retries must also avoid the workers that have failed at the same moment.
+  if (!failed_ids.empty()) context_.membership.suspect_overdue_workers();
+  for (const WorkerId worker_id : failed_ids) {
+    for (GangStage* stage : list_gangs(worker_id)) stage->handle_silent_node(worker_id);
+  }
+}
+
+void WorkerService::handle_peer_silence(WorkerId reporter_id, WorkerId worker_id, Duration silence) {
+  if (!silences_.record_peer_silence(reporter_id, worker_id, silence)) return;
   for (const AttemptId attempt_id : context_.attempts.list_attempts(worker_id)) {
     if (GangStage* stage = find_gang_stage(attempt_id.value)) stage->handle_suspicion(attempt_id, worker_id);
   }
@@ -384,7 +397,7 @@ bool WorkerService::check_recovery() {
   if (!context_.is_recovering) return false;
   const CoordinatorOptions& options = context_.options;
   // The silence of such a worker began under the previous leader, so its timeout does not start again.
-  const size_t failed_count = std::ranges::count_if(missed_workers_, [&](WorkerId worker_id) {
+  const size_t failed_count = std::ranges::count_if(silences_.list_missed_workers(), [&](WorkerId worker_id) {
     return awaited_workers_.contains(worker_id) && !context_.membership.is_live(worker_id) &&
            context_.clock.get_active_time() >= kLeaderDiscoveryDuration &&
            context_.membership.is_missed_by_peer(worker_id, options.timeouts.worker_timeout);

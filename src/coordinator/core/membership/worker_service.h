@@ -2,6 +2,7 @@
 #pragma once
 
 #include "coordinator/core/jobs/job_table.h"
+#include "coordinator/core/membership/silence_detector.h"
 
 namespace lockstep::coordinator {
 
@@ -44,7 +45,8 @@ class WorkerService {
   /// Output that was in transit on a worker's connection is not sent again.
   void report_log_gaps(WorkerId worker_id);
   void handle_planned_stop(WorkerId worker_id);
-  void handle_peer_silence(WorkerId worker_id, Duration silence);
+  void handle_peer_silence(WorkerId reporter_id, WorkerId worker_id, Duration silence);
+  void fence_silent_nodes();
   void handle_worker_lost(WorkerId worker_id, std::string_view reason);
   void finish_recovery();
 
@@ -57,8 +59,8 @@ class WorkerService {
 
   CoreContext& context_;
   JobTable& jobs_;
+  SilenceDetector silences_{context_.options.timeouts, context_.clock, context_.membership};
   std::set<WorkerId> awaited_workers_;  ///< Their registration or inventory is missing during recovery.
-  std::set<WorkerId> missed_workers_;   ///< Peers have reported their silence.
   std::set<WorkerId> paging_workers_;   ///< They have not reported all their finished tasks.
   std::optional<Duration> last_report_time_;
   std::set<WorkerId> unregistered_workers_;  ///< Of the previous leader, until their first registration.

@@ -1,0 +1,41 @@
+#include "worker/server/signs_of_life.h"
+
+#include <algorithm>
+
+#include "health/driver/connection_progress.h"
+#include "health/timeouts.h"
+#include "net/endpoint.h"
+#include "process/process_inspection.h"
+
+namespace lockstep {
+namespace {
+
+bool is_stopped(pid_t pid) {
+  const std::optional<SuspendedProcess> process = find_suspended_process(pid);
+  return process && process->pid == pid;
+}
+
+}  // namespace
+
+std::set<WorkerId> find_signs_of_life(const proto::SilenceQuery& query) {
+  const std::vector<std::string> local_addresses = list_interface_addresses();
+  // Different machines can have the same address on a private bridge.
+  const auto is_remote = [&](const std::string& address) {
+    return std::ranges::count(local_addresses, address) == 0;
+  };
+  std::optional<Result<std::set<std::string>>> senders;
+  const auto has_sent_data = [&](const std::string& address) {
+    if (!senders) senders = list_recent_senders(kSignOfLifeDuration);
+    return is_remote(address) && (!senders->ok() || (*senders)->contains(address));
+  };
+  std::set<WorkerId> worker_ids;
+  for (const proto::SilenceQuery::Target& target : query.targets()) {
+    const bool is_running = std::ranges::any_of(target.addresses(), is_remote)
+                                ? std::ranges::any_of(target.addresses(), has_sent_data)
+                                : !is_stopped(static_cast<pid_t>(target.pid()));
+    if (is_running) worker_ids.insert({target.worker_id()});
+  }
+  return worker_ids;
+}
+
+}  // namespace lockstep

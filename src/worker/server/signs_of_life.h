@@ -1,0 +1,13 @@
+#pragma once
+
+#include <set>
+
+#include "common/identifiers.h"
+#include "proto/health.pb.h"
+
+namespace lockstep {
+
+/// Implements WorkerHost::find_signs_of_life. A target that the kernel cannot inspect counts as running.
+std::set<WorkerId> find_signs_of_life(const proto::SilenceQuery& query);
+
+}  // namespace lockstep
