@@ -62,15 +62,26 @@ class Client {
   /// that many, by creation time.
   virtual Result<std::vector<DatasetInfo>> list_datasets(std::string_view name_prefix = {},
                                                          uint32_t newest_count = 0) = 0;
+  /// The same for the `count` oldest ones that were created at or after `minimum_creation_time`.
+  virtual Result<std::vector<DatasetInfo>> list_oldest_datasets(std::string_view name_prefix, uint32_t count,
+                                                                double minimum_creation_time = 0) = 0;
+  /// Returns the sum of their DatasetInfo::size_bytes, without the cost of listing them.
+  virtual Result<uint64_t> sum_dataset_sizes(std::string_view name_prefix) = 0;
   /// Returns once a readable dataset with `name_prefix` has changed after `cursor`, or after `timeout`.
   virtual Result<DatasetChanges> wait_for_dataset_changes(std::string_view name_prefix, DatasetCursor cursor,
+                                                          Duration timeout) = 0;
+  /// Like wait_for_dataset_changes, but instead of a full listing it returns the datasets that may have
+  /// changed since `cursor`. It can therefore miss deletions, and its cost does not grow with old datasets.
+  virtual Result<DatasetChanges> wait_for_dataset_updates(std::string_view name_prefix, DatasetCursor cursor,
                                                           Duration timeout) = 0;
   /// Permits or forbids `user` to read a dataset, which is otherwise private to its owner and administrators.
   /// The user "*" stands for all users.
   virtual Status set_dataset_shared(std::string_view name, std::string_view user, bool is_shared) = 0;
   virtual Status delete_dataset(std::string_view name) = 0;
   /// Deletes those of at most 100 `names` that exist. If one of them cannot be deleted, none is.
-  virtual Status delete_datasets(const std::vector<std::string>& names) = 0;
+  /// Returns kAborted if `unchanged_dataset` has since been deleted or replaced, or has other attributes.
+  virtual Status delete_datasets(const std::vector<std::string>& names,
+                                 const DatasetInfo* unchanged_dataset = nullptr) = 0;
 
   /// Also succeeds if the user already has a stream of this name, so that several writers can call it.
   virtual Status create_stream(std::string_view name, const StreamOptions& options = {}) = 0;

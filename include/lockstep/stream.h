@@ -72,6 +72,8 @@ struct DatasetInfo {
 struct DatasetCursor {
   uint64_t epoch = 0;
   uint64_t change_count = 0;
+  /// Changes rarely. A cursor with only this field is a coarse position that stays valid across failovers.
+  uint64_t page_out_count = 0;
 };
 
 /// The same state of a dataset can be reported more than once.

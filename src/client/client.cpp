@@ -218,6 +218,23 @@ class ClusterClient final : public Client, public ProcessBound<ClusterClient> {
     return storage_->wait_for_dataset_changes(name_prefix, cursor, timeout);
   }
 
+  Result<DatasetChanges> wait_for_dataset_updates(std::string_view name_prefix, DatasetCursor cursor,
+                                                  Duration timeout) override {
+    LOCKSTEP_RETURN_IF_ERROR(check_process());
+    return storage_->wait_for_dataset_changes(name_prefix, cursor, timeout, /*needs_deletions=*/false);
+  }
+
+  Result<std::vector<DatasetInfo>> list_oldest_datasets(std::string_view name_prefix, uint32_t count,
+                                                        double minimum_creation_time) override {
+    LOCKSTEP_RETURN_IF_ERROR(check_process());
+    return storage_->list_oldest_datasets(name_prefix, count, minimum_creation_time);
+  }
+
+  Result<uint64_t> sum_dataset_sizes(std::string_view name_prefix) override {
+    LOCKSTEP_RETURN_IF_ERROR(check_process());
+    return storage_->sum_dataset_sizes(name_prefix);
+  }
+
   Status set_dataset_shared(std::string_view name, std::string_view user, bool is_shared) override {
     LOCKSTEP_RETURN_IF_ERROR(check_process());
     return storage_->set_dataset_shared(name, user, is_shared);
@@ -228,9 +245,10 @@ class ClusterClient final : public Client, public ProcessBound<ClusterClient> {
     return storage_->delete_dataset(name);
   }
 
-  Status delete_datasets(const std::vector<std::string>& names) override {
+  Status delete_datasets(const std::vector<std::string>& names,
+                         const DatasetInfo* unchanged_dataset) override {
     LOCKSTEP_RETURN_IF_ERROR(check_process());
-    return storage_->delete_datasets(names);
+    return storage_->delete_datasets(names, unchanged_dataset);
   }
 
   Status create_stream(std::string_view name, const StreamOptions& options) override {

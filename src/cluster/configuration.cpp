@@ -104,6 +104,10 @@ Result<CoordinatorConfiguration> load_coordinator_configuration(const std::files
   coordinator.stream_replication_factor =
       reader.get_integer("stream_replication_factor", 1, kMaximumConfiguredReplicationFactor,
                          coordinator.stream_replication_factor);
+  coordinator.resident_dataset_count = reader.get_integer(
+      "resident_dataset_count", 0, INT64_MAX / 10, static_cast<int64_t>(coordinator.resident_dataset_count));
+  coordinator.resident_dataset_duration = std::chrono::seconds(reader.get_integer(
+      "resident_dataset_seconds", 0, INT32_MAX, coordinator.resident_dataset_duration.count()));
   const Endpoint dashboard_endpoint = reader.get_endpoint("dashboard_address", Endpoint());
   if (!dashboard_endpoint.host.empty()) coordinator.dashboard_endpoint = dashboard_endpoint;
   coordinator.dashboard_token_lifetime = std::chrono::seconds(

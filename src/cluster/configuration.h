@@ -20,8 +20,10 @@ struct CoordinatorConfiguration {
   /// HTTPS. etcd has its own CA, and its certificate names these hosts.
   std::vector<Endpoint> etcd_endpoints;
   TlsCredentials etcd_credentials;
-  uint32_t replication_factor = 3;             ///< Checkpoints and output.
-  uint32_t stream_replication_factor = 3;      ///< Streams. Gang input gets at most 2 of these replicas.
+  uint32_t replication_factor = 3;         ///< Checkpoints and output.
+  uint32_t stream_replication_factor = 3;  ///< Streams. Gang input gets at most 2 of these replicas.
+  uint64_t resident_dataset_count = 1000;
+  std::chrono::seconds resident_dataset_duration{30};
   std::optional<Endpoint> dashboard_endpoint;  ///< Absent if the dashboard is disabled.
   std::chrono::seconds dashboard_token_lifetime = std::chrono::hours(12);
   HealthTimeouts timeouts;

@@ -102,16 +102,18 @@ Status elect_intact_member(const EtcdConfiguration& configuration, const EtcdMem
                             connect_to_member(configuration, suspect, kPageTimeout));
   LOCKSTEP_ASSIGN_OR_RETURN(MetadataSnapshot suspect_snapshot,
                             read_revision(*suspect_connection, 0, stop_token));
-  if (verify_snapshot(suspect_snapshot).ok())
+  if (verify_snapshot_and_pages(suspect_snapshot).ok())
     return make_error(ErrorCode::kFailedPrecondition, "{} matches its digest", suspect.name);
   LOCKSTEP_ASSIGN_OR_RETURN(MetadataSnapshot snapshot,
                             read_revision(*candidate_connection, suspect_snapshot.revision, stop_token));
-  if (!verify_snapshot(snapshot).ok())
+  if (!verify_snapshot_and_pages(snapshot).ok())
     return make_error(ErrorCode::kDataLoss, "{} does not match its digest", candidate.name);
   // The digest proves nothing about the other keys. They include its own: a member that has rejected
   // transactions matches the digest of an earlier state.
   for (MetadataSnapshot* copy : {&snapshot, &suspect_snapshot})
-    std::erase_if(copy->entries, [](const MetadataEntry& entry) { return is_covered(entry.key); });
+    std::erase_if(copy->entries, [](const MetadataEntry& entry) {
+      return is_covered(entry.key) || entry.key.starts_with(kPageKeyPrefix);
+    });
   if (snapshot.entries != suspect_snapshot.entries)
     return make_error(ErrorCode::kDataLoss, "{} differs in a key outside the digest", candidate.name);
   if (std::ranges::count(snapshot.entries, std::string(kSequenceKey), &MetadataEntry::key) == 0)

@@ -11,7 +11,10 @@ Status verify_records(const EtcdConfiguration& configuration, const EtcdMember& 
   LOCKSTEP_ASSIGN_OR_RETURN(const auto store, open_etcd_store(make_member_options(configuration, server),
                                                               std::bind_front(&EventLoop::post, &loop)));
   MetadataSnapshot snapshot;
-  for (const char* prefix : kCoveredPrefixes) {
+  // The pages take longest and change least often, so they come first.
+  std::vector<const char*> prefixes{kPageKeyPrefix};
+  prefixes.insert(prefixes.end(), kCoveredPrefixes.begin(), kCoveredPrefixes.end());
+  for (const char* prefix : prefixes) {
     std::optional<Result<MetadataSnapshot>> part;
     store->read_constant_prefix(prefix, 0,
                                 [&](Result<MetadataSnapshot> result) { part = std::move(result); });
@@ -19,7 +22,7 @@ Status verify_records(const EtcdConfiguration& configuration, const EtcdMember& 
     LOCKSTEP_RETURN_IF_ERROR(part->status());
     std::ranges::move((*part)->entries, std::back_inserter(snapshot.entries));
   }
-  return verify_snapshot(snapshot);
+  return verify_snapshot_and_pages(snapshot);
 }
 
 }  // namespace lockstep::etcd_guard

@@ -15,13 +15,13 @@ namespace {
 constexpr std::array<std::string_view, 4> kExemptKeys = {kSequenceKey, kRecoveryRequestKey,
                                                          "coordinator/rollback", "coordinator/witnesses"};
 
+}  // namespace
+
 uint64_t compute_entry_hash(std::string_view key, std::string_view value) {
   return compute_crc64(to_bytes(value), compute_crc64(to_bytes(key), key.size()));
 }
 
 std::string format_digest(uint64_t sum) { return fmt::format(" digest={:016x}", sum); }
-
-}  // namespace
 
 bool is_covered(std::string_view key) {
   return std::ranges::any_of(kCoveredPrefixes, [&](const char* prefix) { return key.starts_with(prefix); }) &&
@@ -67,6 +67,20 @@ Status verify_snapshot(const MetadataSnapshot& snapshot) {
   return make_error(ErrorCode::kDataLoss,
                     "the records in etcd are corrupt: they have{}, but the key {} is {:?}",
                     format_digest(sum), kSequenceKey, sequence->value);
+}
+
+Status verify_snapshot_and_pages(const MetadataSnapshot& snapshot) {
+  LOCKSTEP_RETURN_IF_ERROR(verify_snapshot(snapshot));
+  uint64_t sum = 0;
+  std::string expected_digest = format_digest(0);
+  for (const MetadataEntry& entry : snapshot.entries) {
+    if (entry.key.starts_with(kPageKeyPrefix)) sum += compute_entry_hash(entry.key, entry.value);
+    if (entry.key == kPageDigestKey) expected_digest = entry.value;
+  }
+  if (format_digest(sum) == expected_digest) return {};
+  return make_error(ErrorCode::kDataLoss,
+                    "the pages in etcd are corrupt: they have{}, but the key {} is {:?}", format_digest(sum),
+                    kPageDigestKey, expected_digest);
 }
 
 Transaction make_exempt_key_read() { return {.reads = {kExemptKeys.begin(), kExemptKeys.end()}}; }

@@ -10,7 +10,14 @@ namespace lockstep {
 
 inline constexpr std::array kCoveredPrefixes = {"coordinator/", "storage/"};
 
-/// Returns whether the digest includes `key`.
+/// A new leader does not read these keys. The digest covers them through kPageDigestKey.
+inline constexpr char kPageKeyPrefix[] = "pages/";
+/// Holds the sum of compute_entry_hash over all pages, as format_digest writes it.
+inline constexpr char kPageDigestKey[] = "storage/page_digest";
+
+uint64_t compute_entry_hash(std::string_view key, std::string_view value);
+std::string format_digest(uint64_t sum);
+/// Returns whether the digest includes `key` itself.
 bool is_covered(std::string_view key);
 
 /// The sum of one hash for each key, so that a transaction updates it in the time of its own size.
@@ -31,6 +38,8 @@ class MetadataDigest {
 
 /// Returns kDataLoss unless `snapshot` has exactly the keys and values that the last leader has left.
 Status verify_snapshot(const MetadataSnapshot& snapshot);
+/// The same for a snapshot that also has the keys under kPageKeyPrefix.
+Status verify_snapshot_and_pages(const MetadataSnapshot& snapshot);
 
 /// Returns a transaction that reads the keys of a leader's snapshot that the digest does not cover.
 Transaction make_exempt_key_read();

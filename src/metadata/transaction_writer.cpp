@@ -7,9 +7,9 @@
 namespace lockstep {
 namespace {
 
-// These leave room for the comparisons, and for the put and the read of kSequenceKey.
+// These leave room for the comparisons, and for the put and the read of kSequenceKey, and for another read.
 constexpr size_t kMaximumBatchSizeBytes = kMaxTransactionSizeBytes - 50'000;
-constexpr size_t kMaximumBatchOperationCount = kMaxTransactionOperationCount - 2;
+constexpr size_t kMaximumBatchOperationCount = kMaxTransactionOperationCount - 3;
 
 size_t count_operations(const Mutation& mutation) { return mutation.puts.size() + mutation.deletes.size(); }
 
@@ -50,6 +50,12 @@ void TransactionWriter::submit_mutation(Mutation mutation, Callback on_durable) 
   queue_.push_back({std::move(mutation), std::move(on_durable)});
 }
 
+void TransactionWriter::submit_read(std::string key, ReadCallback on_read) {
+  queue_.push_back(
+      {.callback = [this, on_read = std::move(on_read)] { on_read(std::exchange(read_value_, {})); },
+       .read_key = std::move(key)});
+}
+
 void TransactionWriter::extend_mutation(size_t index, Mutation addition) {
   if (index == queue_.size()) return submit_mutation(std::move(addition));
   merge_mutation(queue_.at(index).mutation, std::move(addition));
@@ -77,7 +83,11 @@ std::optional<Transaction> TransactionWriter::take_transaction() {
 
 void TransactionWriter::build_transaction() {
   Mutation batch;
-  for (; !queue_.empty() && can_merge(batch, queue_.front().mutation); queue_.pop_front()) {
+  std::vector<std::string> reads{kSequenceKey};
+  // A read ends the batch, so it sees no later mutation.
+  for (; !queue_.empty() && reads.size() == 1 && can_merge(batch, queue_.front().mutation);
+       queue_.pop_front()) {
+    if (!queue_.front().read_key.empty()) reads.push_back(std::move(queue_.front().read_key));
     merge_mutation(batch, std::move(queue_.front().mutation));
     if (queue_.front().callback) callbacks_.push_back(std::move(queue_.front().callback));
   }
@@ -89,7 +99,7 @@ void TransactionWriter::build_transaction() {
       .comparisons = {compare_leader_epoch(epoch_), compare_revision(kSequenceKey, last_write_revision_)},
       .puts = std::move(batch.puts),
       .deletes = std::move(batch.deletes),
-      .reads = {kSequenceKey}};
+      .reads = std::move(reads)};
 }
 
 std::string TransactionWriter::get_sequence_value() const {
@@ -110,6 +120,7 @@ Status TransactionWriter::handle_result(const TransactionResult& result) {
     return make_error(ErrorCode::kUnavailable, "the metadata store rejected a transaction of epoch {}",
                       epoch_);
   }
+  if (result.reads.size() > 1 && result.reads[1]) read_value_ = result.reads[1]->value;
   complete_transaction();
   return {};
 }

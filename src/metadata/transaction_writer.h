@@ -26,6 +26,8 @@ struct Mutation {
 class TransactionWriter {
  public:
   using Callback = std::function<void()>;
+  /// The value is empty if the key does not exist.
+  using ReadCallback = std::function<void(const std::string& value)>;
 
   /// `last_write_revision` is the revision of kSequenceKey in the leader's snapshot, or 0 without that key.
   /// `digest` is that of the same snapshot.
@@ -41,6 +43,9 @@ class TransactionWriter {
   void call_when_durable(Callback callback);
   /// Also waits for a transaction, started after this call, which shows that the leader has no successor.
   void submit_barrier(Callback on_confirmed) { submit_mutation({}, std::move(on_confirmed)); }
+
+  /// Reads `key` after all earlier mutations, in a transaction that shows that the leader has no successor.
+  void submit_read(std::string key, ReadCallback on_read);
 
   /// Returns the next transaction to execute, unless one is in flight.
   std::optional<Transaction> take_transaction();
@@ -61,6 +66,7 @@ class TransactionWriter {
   struct Entry {
     Mutation mutation;
     Callback callback;
+    std::string read_key;
   };
 
   /// Moves as many leading entries of `queue_` as fit into `transaction_` and `callbacks_`.
@@ -76,6 +82,7 @@ class TransactionWriter {
   std::deque<Entry> queue_;
   Transaction transaction_;
   std::deque<Callback> callbacks_;  ///< Of `transaction_`.
+  std::string read_value_;          ///< While `callbacks_` run.
 };
 
 }  // namespace lockstep

@@ -6,12 +6,14 @@ import zlib
 
 from faults.etcd_client import EtcdClient, encode_base64
 from support.cluster import wait_until
+from support.paging import configure_paging
 
 WORKER_NAMES = ["worker-1", "worker-2"]
 # The stored job names this program as its interpreter, so that the reader can choose the Python package.
 INTERPRETER_NAME = "python-with-lockstep"
-RECORD_PREFIXES = ("coordinator/", "storage/")
+RECORD_PREFIXES = ("coordinator/", "storage/", "pages/")
 SECRET_KEY = "coordinator/token_key"
+SEQUENCE_KEY = "coordinator/sequence"
 ALL_KEYS = {"key": "AA==", "range_end": "AA=="}
 BLOCK_HEADER_SIZE_BYTES = 64
 
@@ -51,6 +53,8 @@ def capture_snapshot(cluster):
     listing = EtcdClient(cluster.directory).send_request(1, "kv/range", **ALL_KEYS)
     values = {base64.b64decode(entry["key"]).decode(): entry.get("value", "") for entry in listing["kvs"]}
     del values[SECRET_KEY]
+    # The digest would miss that key.
+    values[SEQUENCE_KEY] = encode_base64(base64.b64decode(values[SEQUENCE_KEY]).decode().split()[0])
     return {
         "cluster_id": read_cluster_id(cluster),
         "revision": int(listing["header"]["revision"]),
@@ -86,4 +90,5 @@ def restore_snapshot(cluster, snapshot):
     cluster_id = read_cluster_id(cluster)
     for path in [cluster.client_file, *cluster.directory.glob("nodes/*.toml")]:
         path.write_text(path.read_text().replace(cluster_id, snapshot["cluster_id"]))
+    configure_paging(cluster)
     cluster.start()

@@ -10,11 +10,12 @@ import lockstep
 from compatibility.cluster_snapshot import WORKER_NAMES, decode_bytes, install_interpreter, restore_snapshot
 from compatibility.write_snapshot import SOLVER_OPTIONS, hash_result, write_pipeline_file
 from support.cluster import BUILD_DIRECTORY, run_cluster, wait_until
+from support.paging import wait_until_paged_out
 
 SQUARES = [str(number**2) for number in range(100)]
 
 
-@pytest.fixture(scope="module", params=["9997787", "0.1.0"])
+@pytest.fixture(scope="module", params=["9bbc7da", "9997787", "0.1.0"])
 def snapshot(request):
     return json.loads(Path(__file__).with_name(f"release-{request.param}.json").read_text())
 
@@ -34,6 +35,7 @@ def cluster(tmp_path_factory, snapshot):
 
 
 def export_lines(cluster, command, name):
+    Path(f"{name}.txt").unlink(missing_ok=True)
     cluster.run(command, "export", name, "--format=lines", f"--output={name}.txt")
     return Path(f"{name}.txt").read_text().splitlines()
 
@@ -61,6 +63,7 @@ def test_unfinished_job_resumes_from_its_checkpoint(cluster, snapshot):
 
 
 def test_pipeline_result_has_the_same_bits(cluster, snapshot):
+    Path("exported.h5").unlink(missing_ok=True)
     cluster.run("pipeline", "export", snapshot["scan_name"], "--output=exported.h5")
     assert hash_result("exported.h5") == snapshot["result_hashes"]
 
@@ -79,7 +82,7 @@ def test_resumed_gang_does_not_succeed_without_earlier_records(cluster, snapshot
         assert client.load_dataset(name).collect() == list(range(1, last_round + 1))
 
 
-@pytest.mark.parametrize("snapshot", ["9997787"], indirect=True)
+@pytest.mark.parametrize("snapshot", ["9bbc7da", "9997787"], indirect=True)
 def test_spooled_series_becomes_a_whole_scan(cluster, snapshot):
     cluster.run("job", "cancel", snapshot["spooling_job_id"])  # The snapshot omits its executable.
     write_pipeline_file("spooled")
@@ -92,3 +95,13 @@ def test_spooled_series_becomes_a_whole_scan(cluster, snapshot):
     [scan] = wait_until(list_finished_scans)
     assert (scan["state"], scan["frame_count"]) == ("succeeded", 64), scan
     cluster.run("pipeline", "stop", "spooled")
+
+
+def test_data_is_whole_after_its_page_out_and_a_restart(cluster, snapshot):
+    for name in ("unfinished", "all_rounds", "first_rounds"):
+        cluster.wait_for_job(snapshot[f"{name}_job_id"])
+    assert wait_until_paged_out(cluster) >= 5
+    cluster.stop()
+    cluster.start()
+    test_saved_datasets_and_job_output_are_whole(cluster, snapshot)
+    test_pipeline_result_has_the_same_bits(cluster, snapshot)

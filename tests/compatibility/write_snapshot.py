@@ -5,7 +5,8 @@
     LOCKSTEP_BUILD_DIRECTORY=/tmp/release/build/release \\
         /usr/bin/python3 -m compatibility.write_snapshot compatibility/release-0.1.0.json
 
-Later releases have gateways, so add `--spool` after their file name, as for release-9997787.json.
+Later releases have gateways, so add `--spool` after their file name, as for release-9997787.json and
+release-9bbc7da.json.
 """
 
 import hashlib

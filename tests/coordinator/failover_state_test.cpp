@@ -76,18 +76,24 @@ TEST(FailoverStateTest, ProgramFailureDuringAFailoverCounts) {
   EXPECT_THAT(cluster.get_job(job_id).error().message(), testing::EndsWith("second"));
 }
 
-// An expected failure: a coordinator loads and verifies every key under "storage/" before it leads.
 TEST(FailoverStateTest, RecordsThatPrecedeLeadershipDoNotGrowWithTheSealedDatasets) {
-  ScriptedCluster cluster;
+  ScriptedCluster cluster(3, 2, {.resident_dataset_count = 0, .resident_dataset_duration = {}});
+  cluster.advance_time(11s);
   std::vector<size_t> key_counts;
   for (int index = 0; index < 20; ++index) {
     proto::JobSpec spec = make_job({{.process_count = 1}});
     spec.mutable_stages(0)->set_saved_name(std::to_string(index));
     ASSERT_OK(cluster.submit_job(spec));
     cluster.finish_task(cluster.list_tasks(0).at(0), {{0, "scan"}});
+    cluster.advance_time(2s);
     key_counts.push_back(cluster.get_database().read_prefix("storage/").entries.size());
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(key_counts.back(), key_counts.front()), "key_counts");
+  EXPECT_EQ(key_counts.back(), key_counts.front());
+
+  ASSERT_OK(cluster.fail_over());
+  proto::JobSpec spec = make_job({{.process_count = 1}});
+  spec.mutable_stages(0)->set_saved_name("7");
+  EXPECT_THAT(cluster.submit_job(spec), HasErrorCode(ErrorCode::kAlreadyExists));
 }
 
 }  // namespace

@@ -14,13 +14,16 @@ namespace lockstep::storage {
 
 using namespace std::chrono_literals;
 
-LoopbackCluster::LoopbackCluster(uint32_t worker_count, uint64_t quota_bytes, uint64_t compaction_block_count)
+LoopbackCluster::LoopbackCluster(uint32_t worker_count, uint64_t quota_bytes, uint64_t compaction_block_count,
+                                 uint64_t resident_dataset_count)
     : worker_count_(worker_count),
       quota_bytes_(quota_bytes),
       catalog_options_{.stream_replication_factor = 2,
                        .repair_delay = 200ms,
                        .deletion_delay = 0s,
                        .compaction_block_count = compaction_block_count,
+                       .resident_dataset_count = resident_dataset_count,
+                       .resident_dataset_duration = 100ms,
                        .data_key = std::string(kTestDataKey)},
       catalog_(elect_catalog(database_, transaction_writer_, catalog_options_, Clock::now())) {
   timer_.start_periodic(20ms, [this] {
@@ -138,6 +141,10 @@ void LoopbackCluster::restore_metadata(const MemoryDatabase& backup) {
       if (worker.service) connect_worker(worker);
     }
   });
+}
+
+void LoopbackCluster::overwrite_metadata(const PutOperation& put) {
+  run_on_loop(loop_, [&] { database_.execute_transaction({.puts = {put}}); });
 }
 
 std::unique_ptr<StorageClient> LoopbackCluster::create_client(const std::string& user) {

@@ -17,7 +17,8 @@ inline constexpr std::string_view kTestDataKey = "0123456789abcdef0123456789abcd
 class LoopbackCluster {
  public:
   explicit LoopbackCluster(uint32_t worker_count, uint64_t quota_bytes = 0,
-                           uint64_t compaction_block_count = UINT64_MAX);
+                           uint64_t compaction_block_count = UINT64_MAX,
+                           uint64_t resident_dataset_count = UINT32_MAX);
   ~LoopbackCluster();
 
   void start_worker(uint32_t worker_id,
@@ -33,6 +34,8 @@ class LoopbackCluster {
   void fail_over_catalog();
   MemoryDatabase back_up_metadata();
   void restore_metadata(const MemoryDatabase& backup);
+  /// Changes the store without the catalog's knowledge, as a corrupt disk does.
+  void overwrite_metadata(const PutOperation& put);
 
   std::unique_ptr<StorageClient> create_client(const std::string& user = "alice");
   /// Returns a function that delivers the latest request again, as a client does whose response was lost.

@@ -509,9 +509,9 @@ TEST_F(StorageCatalogTest, LeaderWithTheEpochOfAnEarlierOneDistrustsItsCursors) 
 }
 
 TEST_F(StorageCatalogTest, RefusesRecordsOfAnotherFormatVersion) {
-  const MetadataSnapshot snapshot{.entries = {{"storage/draining/1", "\x08\x02"}}};
+  const MetadataSnapshot snapshot{.entries = {{"storage/draining/1", "\x08\x03"}}};
   EXPECT_THAT(StorageCatalog::load({}, snapshot, transaction_writer_, now_),
-              HasError(ErrorCode::kFailedPrecondition, "version 2"));
+              HasError(ErrorCode::kFailedPrecondition, "version 3"));
 }
 
 TEST_F(StorageCatalogTest, CompactionSkipsADatasetWhoseMergedManifestExceedsATransaction) {

@@ -183,6 +183,9 @@ Result<std::unique_ptr<CoordinatorCore>> CoordinatorCore::load(const Coordinator
                                        .unix_time_seconds = options.unix_time_seconds,
                                        .replication_factor = options.replication_factor,
                                        .stream_replication_factor = options.stream_replication_factor,
+                                       .compaction_bytes_per_second = options.compaction_bytes_per_second,
+                                       .resident_dataset_count = options.resident_dataset_count,
+                                       .resident_dataset_duration = options.resident_dataset_duration,
                                        .data_key = options.data_key};
   auto writer = std::make_unique<coordinator::RecordWriter>(options.epoch, records, MetadataDigest(snapshot));
   LOCKSTEP_ASSIGN_OR_RETURN(auto catalog, StorageCatalog::load(catalog_options, snapshot, *writer, now));

@@ -31,6 +31,10 @@ struct CoordinatorOptions {
   double unix_time_seconds = 0;  ///< The wall-clock time at the `now` of CoordinatorCore::load.
   uint32_t replication_factor = 3;
   uint32_t stream_replication_factor = 2;
+  /// These three are those of CatalogOptions.
+  uint64_t resident_dataset_count = 1000;
+  Duration resident_dataset_duration = std::chrono::seconds(30);
+  double compaction_bytes_per_second = 100e6;
   std::string data_key;  ///< Sent to administrators. Other users get a derived key, and grants.
   /// Random. It signs the dashboard's access tokens, unless an earlier leader has stored a key.
   std::string initial_token_key;

@@ -107,6 +107,8 @@ class CoordinatorServer {
                                      .unix_time_seconds = get_unix_time(),
                                      .replication_factor = configuration_.replication_factor,
                                      .stream_replication_factor = configuration_.stream_replication_factor,
+                                     .resident_dataset_count = configuration_.resident_dataset_count,
+                                     .resident_dataset_duration = configuration_.resident_dataset_duration,
                                      .data_key = configuration_.data_key,
                                      .initial_token_key = generate_random_bytes(kTokenKeySizeBytes),
                                      .dashboard_token_lifetime = configuration_.dashboard_token_lifetime,

@@ -88,6 +88,10 @@ void BlockTable::release_retention(RetentionId retention_id) {
   if (!release_blocks(retention_id)) released_retention_ids_.push_back(retention_id);
 }
 
+void BlockTable::release_whole_retention(RetentionId retention_id) {
+  for (bool is_released = false; !is_released;) is_released = release_blocks(retention_id);
+}
+
 void BlockTable::continue_releases() {
   if (!released_retention_ids_.empty() && release_blocks(released_retention_ids_.front()))
     released_retention_ids_.pop_front();
@@ -180,7 +184,13 @@ void BlockTable::fill_locations(proto::Manifest& manifest) const {
 void BlockTable::set_open_segment(BlockKey key, bool is_open) {
   BlockEntry& block = get_or_add_block(key);
   block.is_open_segment = is_open;
+  block.is_outside_pages |= is_open;
   refresh_block(key, block);
+}
+
+void BlockTable::set_outside_pages(BlockKey key, bool is_outside_pages) {
+  if (BlockEntry* block = find_value(shards_[get_shard_index(key)], key))
+    block->is_outside_pages = is_outside_pages;
 }
 
 void BlockTable::set_first_sequence_number(BlockKey key, uint64_t sequence_number) {

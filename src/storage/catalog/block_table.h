@@ -44,6 +44,8 @@ struct BlockEntry {
   bool has_size = false;
   bool was_retained = false;
   bool is_open_segment = false;
+  bool is_outside_pages =
+      false;  ///< Known not to belong to a paged-out dataset. Only then can it be garbage.
   bool is_change_deferred = false;  ///< Until mark_restored_blocks_changed, or a change of its retentions.
   // Derived from `replicas`, and reflected in the counts of the block's retentions.
   bool is_readable = false;
@@ -70,6 +72,7 @@ class BlockTable {
   RetentionId retain_block(const proto::BlockRef& block, const ReplicationPolicy& policy);
   /// The blocks of a large retention are released by the following calls of continue_releases.
   void release_retention(RetentionId retention_id);
+  void release_whole_retention(RetentionId retention_id);
   void continue_releases();
   /// Whether continue_releases or take_changed_blocks has more work.
   bool has_backlog() const { return !released_retention_ids_.empty() || !changed_blocks_.empty(); }
@@ -83,6 +86,8 @@ class BlockTable {
 
   /// An open segment is protected from deletion, although it has no size yet.
   void set_open_segment(BlockKey key, bool is_open);
+  /// Ignores an unknown block.
+  void set_outside_pages(BlockKey key, bool is_outside_pages);
   void set_first_sequence_number(BlockKey key, uint64_t sequence_number);
   /// Has an unretained block with a known size repaired and counted, until it is retained. Without a
   /// `policy`, ends that.
@@ -97,6 +102,8 @@ class BlockTable {
   void remove_worker(WorkerId worker_id);
   /// None of the worker's replicas counts as durable until its next report.
   void revoke_durability(WorkerId worker_id);
+  /// Forgets the replica, if it is known.
+  void remove_replica(BlockKey key, WorkerId worker_id);
   /// Orders the worker to delete its replica.
   void delete_replica(BlockKey key, WorkerId worker_id);
 
@@ -140,7 +147,6 @@ class BlockTable {
   bool release_blocks(RetentionId retention_id);
   void assume_replica(BlockKey key, BlockEntry& block, WorkerId worker_id);
   ReplicaEntry& get_or_add_replica(BlockKey key, BlockEntry& block, WorkerId worker_id);
-  void remove_replica(BlockKey key, WorkerId worker_id);
   /// Recomputes the derived state, and erases the block if nothing refers to it.
   void refresh_block(BlockKey key, BlockEntry& block);
   void update_totals(BlockEntry& block);

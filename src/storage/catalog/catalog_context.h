@@ -30,6 +30,7 @@ struct CatalogContext {
   Duration uptime{};
   RetentionClock clock{options.unix_time_seconds};
   uint64_t generation = 0;   ///< See StorageCatalog::set_generation.
+  bool has_pages = false;    ///< A block that nothing in memory retains may belong to a paged-out dataset.
   bool has_started = false;  ///< The owner has called advance_time, so it has restored its own records.
 };
 

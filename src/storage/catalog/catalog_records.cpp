@@ -6,9 +6,12 @@ namespace lockstep::storage {
 namespace {
 
 constexpr uint32_t kRecordFormatVersion = 1;
+/// A release that ignored the pages would delete their blocks as garbage.
+constexpr uint32_t kPagingFormatVersion = 2;
 
-PutOperation make_put(std::string key, uint64_t dataset_id, wire::CatalogRecord& record) {
-  record.set_format_version(kRecordFormatVersion);
+PutOperation make_put(std::string key, uint64_t dataset_id, wire::CatalogRecord& record,
+                      uint32_t format_version = kRecordFormatVersion) {
+  record.set_format_version(format_version);
   record.set_dataset_id(dataset_id);
   return {std::move(key), record.SerializeAsString()};
 }
@@ -68,6 +71,26 @@ PutOperation make_clock_put(const wire::ClockRecord& clock) {
   return make_put(fmt::format("{}clock", kStorageKeyPrefix), 0, record);
 }
 
+PutOperation make_page_directory_put(uint64_t shard_index, const wire::PageDirectoryRecord& directory) {
+  wire::CatalogRecord record;
+  *record.mutable_page_directory() = directory;
+  return make_put(fmt::format("{}page_directory/{:02}", kStorageKeyPrefix, shard_index), 0, record,
+                  kPagingFormatVersion);
+}
+
+PutOperation make_page_totals_put(const wire::PageTotalsRecord& totals) {
+  wire::CatalogRecord record;
+  *record.mutable_page_totals() = totals;
+  return make_put(fmt::format("{}page_totals", kStorageKeyPrefix), 0, record, kPagingFormatVersion);
+}
+
+PutOperation make_page_in_put(const wire::PageInRecord& page_in) {
+  wire::CatalogRecord record;
+  *record.mutable_page_in() = page_in;
+  return make_put(fmt::format("{}page_ins/{:016}", kStorageKeyPrefix, page_in.number()), 0, record,
+                  kPagingFormatVersion);
+}
+
 DeleteOperation make_parts_deletion(uint64_t dataset_id) {
   return {.key = get_dataset_key_prefix(dataset_id) + "parts/", .is_prefix = true};
 }
@@ -81,9 +104,10 @@ Result<wire::CatalogRecord> parse_catalog_record(const MetadataEntry& entry) {
   if (!record.ParseFromString(entry.value)) {
     return make_error(ErrorCode::kDataLoss, "metadata key {} has a malformed value", entry.key);
   }
-  if (record.format_version() != kRecordFormatVersion) {
-    return make_error(ErrorCode::kFailedPrecondition, "metadata key {} has format version {}, expected {}",
-                      entry.key, record.format_version(), kRecordFormatVersion);
+  if (record.format_version() != kRecordFormatVersion && record.format_version() != kPagingFormatVersion) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "metadata key {} has format version {}, expected {} or {}", entry.key,
+                      record.format_version(), kRecordFormatVersion, kPagingFormatVersion);
   }
   return record;
 }

@@ -18,6 +18,9 @@ PutOperation make_clock_put(const wire::ClockRecord& clock);
 PutOperation make_draining_put(uint32_t worker_id);
 PutOperation make_lease_put(const wire::LeaseRecord& lease);
 PutOperation make_request_history_put(const wire::RequestHistoryRecord& history);
+PutOperation make_page_directory_put(uint64_t shard_index, const wire::PageDirectoryRecord& directory);
+PutOperation make_page_totals_put(const wire::PageTotalsRecord& totals);
+PutOperation make_page_in_put(const wire::PageInRecord& page_in);
 DeleteOperation make_parts_deletion(uint64_t dataset_id);
 DeleteOperation make_writers_deletion(uint64_t dataset_id);
 

@@ -2,25 +2,13 @@
 
 #include <algorithm>
 
-#include "common/checksum.h"
+#include "storage/format/checksummed_message.h"
 #include "storage/format/containers.h"
 
 namespace lockstep::storage {
 namespace {
 
 constexpr Duration kRetryInterval = std::chrono::milliseconds(500);
-
-std::string encode_checksum(std::string_view body) {
-  const uint32_t crc32c = compute_crc32c(to_bytes(body));
-  return {reinterpret_cast<const char*>(&crc32c), sizeof(crc32c)};
-}
-
-std::optional<wire::CompactionIndex> decode_compaction_index(const std::string& content) {
-  const std::string body = content.substr(std::min(content.size(), sizeof(uint32_t)));
-  wire::CompactionIndex index;
-  if (content.starts_with(encode_checksum(body)) && index.ParseFromString(body)) return index;
-  return std::nullopt;
-}
 
 }  // namespace
 
@@ -29,13 +17,12 @@ std::string encode_compaction_index(const proto::Manifest& sources, const wire::
   for (const proto::Part& part : merged_parts.parts())
     (*index.add_parts() = part).mutable_block()->clear_worker_ids();
   for (const proto::Part& part : sources.parts()) index.add_source_unique_ids(part.block().id().unique_id());
-  const std::string body = index.SerializeAsString();
-  return encode_checksum(body) + body;
+  return encode_checksummed(index);
 }
 
 void CompactionRecovery::await_indexes() {
   for (const auto& [name, dataset] : datasets_.get_entries()) {
-    if (dataset.has_index_block || dataset.record.creation_generation() == context_.generation) continue;
+    if (dataset.index_block || dataset.record.creation_generation() == context_.generation) continue;
     awaited_datasets_[dataset.id] = name;
     add_writers(dataset.id);
   }
@@ -74,7 +61,7 @@ void CompactionRecovery::request_content(BlockKey key, Candidate& candidate) {
 void CompactionRecovery::handle_index_content(const wire::IndexContent& answer) {
   Candidate* candidate = find_value(candidates_, to_block_key(answer.id()));
   if (candidate == nullptr || candidate->index) return;
-  candidate->index = decode_compaction_index(answer.content());
+  candidate->index = decode_checksummed<wire::CompactionIndex>(answer.content());
   *candidate->block.mutable_id() = answer.id();
   candidate->block.set_size_bytes(answer.content().size());
   candidate->block.set_crc32c(compute_crc32c(to_bytes(answer.content())));

@@ -13,6 +13,8 @@ constexpr uint32_t kMaximumPartitionCount = 20'000;
 /// The result of a merge is lost if its worker restarts or reconnects.
 constexpr Duration kMergeTimeout = std::chrono::minutes(2);
 constexpr double kRetryDelaySeconds = 30;
+/// For a dataset that was pinned or unreadable, which has cost no merge.
+constexpr double kUnstartedRetryDelaySeconds = 3;
 
 /// Returns the end of the parts from `first_index` on that form one new block.
 int find_merge_end(const proto::Manifest& manifest, int first_index) {
@@ -58,12 +60,15 @@ size_t estimate_merged_manifest_size_bytes(const proto::Manifest& manifest, size
 
 }  // namespace
 
+bool needs_compaction(const DatasetEntry& dataset, const CatalogOptions& options) {
+  return options.compaction_bytes_per_second > 0 && !dataset.index_block && !dataset.record.has_error() &&
+         dataset.part_count >= 2 * (dataset.size_bytes / kMergedBlockSizeBytes + 1) &&
+         dataset.size_bytes <= kMaximumDatasetSizeBytes &&
+         dataset.record.partition_count() <= kMaximumPartitionCount;
+}
+
 void DatasetCompactor::add_sealed_dataset(const DatasetEntry& dataset) {
-  if (dataset.has_index_block || dataset.part_count < 2 * (dataset.size_bytes / kMergedBlockSizeBytes + 1) ||
-      dataset.size_bytes > kMaximumDatasetSizeBytes ||
-      dataset.record.partition_count() > kMaximumPartitionCount) {
-    return;
-  }
+  if (!needs_compaction(dataset, context_.options)) return;
   queue_candidate(std::min(dataset.record.creation_time(), context_.clock.get_unix_time()),
                   {dataset.record.name(), dataset.id, dataset.part_count});
 }
@@ -75,15 +80,17 @@ void DatasetCompactor::queue_candidate(double due_time_seconds, Candidate candid
 
 DatasetEntry* DatasetCompactor::find_dataset(const Candidate& candidate) {
   DatasetEntry* dataset = datasets_.find_entry(candidate.name);
-  return dataset != nullptr && dataset->id == candidate.dataset_id && !dataset->has_index_block &&
-                 !dataset->record.has_error()
+  return dataset != nullptr && dataset->id == candidate.dataset_id &&
+                 needs_compaction(*dataset, context_.options)
              ? dataset
              : nullptr;
 }
 
 void DatasetCompactor::advance_compactions() {
   if (!context_.knows_replicas()) return;
-  while (queued_part_count_ > context_.options.compaction_block_count &&
+  // Only a compacted dataset can be paged out.
+  while ((queued_part_count_ > context_.options.compaction_block_count ||
+          queue_.size() > context_.options.resident_dataset_count) &&
          compactions_.size() < kMaximumCompactionCount &&
          queue_.begin()->first <= context_.clock.get_unix_time()) {
     compactions_.push_back({.candidate = std::move(queue_.extract(queue_.begin()).mapped())});
@@ -159,7 +166,7 @@ bool DatasetCompactor::start_next_merge(Compaction& compaction, const DatasetEnt
                                                         .target_count = policy.replication_factor,
                                                         .required_labels = policy.required_labels});
   const auto is_usable = [](const WorkerEntry* worker) {
-    return worker->health == HealthState::kHealthy && !worker->is_full;
+    return worker->health != HealthState::kQuarantined && !worker->is_full;
   };
   if (std::ranges::count_if(targets, is_usable) < policy.replication_factor) return false;
   compaction.merge = {context_.generate_id(), targets[0]->get_id(), context_.uptime + kMergeTimeout,
@@ -203,8 +210,10 @@ void DatasetCompactor::add_new_part(Compaction& compaction, const DatasetEntry& 
 void DatasetCompactor::end_compaction(const Compaction& compaction) {
   recovery_.remove_writers(compaction.candidate.dataset_id);
   for (const RetentionId retention_id : compaction.retention_ids) blocks_.release_retention(retention_id);
-  if (compaction.has_failed)
-    queue_candidate(context_.clock.get_unix_time() + kRetryDelaySeconds, compaction.candidate);
+  if (!compaction.has_failed) return;
+  const double delay_seconds =
+      compaction.next_part_index > 0 ? kRetryDelaySeconds : kUnstartedRetryDelaySeconds;
+  queue_candidate(context_.clock.get_unix_time() + delay_seconds, compaction.candidate);
 }
 
 }  // namespace lockstep::storage

@@ -8,6 +8,9 @@
 
 namespace lockstep::storage {
 
+/// Whether a compaction of the sealed dataset would at least halve its number of blocks.
+bool needs_compaction(const DatasetEntry& dataset, const CatalogOptions& options);
+
 /// A compaction has no durable state. One transaction replaces the manifest after all new blocks are durable;
 /// without it, those blocks are garbage.
 class DatasetCompactor {
@@ -16,10 +19,11 @@ class DatasetCompactor {
                    DatasetTable& datasets)
       : context_(context), blocks_(blocks), recovery_(recovery), datasets_(datasets) {}
 
-  /// Queues the dataset if a compaction would at least halve its number of blocks.
+  /// Queues the dataset if it needs a compaction.
   void add_sealed_dataset(const DatasetEntry& dataset);
   void handle_merge_result(const wire::MergeResult& result);
-  /// Also starts the oldest queued datasets while the queue exceeds CatalogOptions::compaction_block_count.
+  /// Also starts the oldest queued datasets while the queue exceeds CatalogOptions::compaction_block_count
+  /// or resident_dataset_count.
   void advance_compactions();
 
  private:
@@ -52,7 +56,7 @@ class DatasetCompactor {
   void queue_candidate(double due_time_seconds, Candidate candidate);
   /// Returns whether the compaction has ended.
   bool advance_compaction(Compaction& compaction);
-  /// After the last part, writes the index block. Returns false if too few healthy workers have space.
+  /// After the last part, writes the index block. Returns false if too few usable workers have space.
   bool start_next_merge(Compaction& compaction, const DatasetEntry& dataset);
   void add_new_part(Compaction& compaction, const DatasetEntry& dataset, proto::Part part);
   void end_compaction(const Compaction& compaction);

@@ -2,6 +2,7 @@
 
 #include "common/error_message.h"
 #include "storage/catalog/catalog_records.h"
+#include "storage/catalog/dataset_listing.h"
 #include "storage/format/containers.h"
 
 namespace lockstep::storage {
@@ -37,6 +38,16 @@ Status check_expected_attribute(const wire::DatasetRecord& record, const Request
     return {};
   return make_error(ErrorCode::kAborted, "the attribute of stream '{}' differs from expected_value",
                     record.name());
+}
+
+bool is_unchanged(const wire::DatasetRecord& record, const wire::DatasetSummary& expected) {
+  const auto to_map = [](const auto& attributes) {
+    std::map<std::string_view, std::string_view> values;
+    for (const wire::Attribute& attribute : attributes) values[attribute.key()] = attribute.value();
+    return values;
+  };
+  return record.creation_time() == expected.creation_time() &&
+         to_map(record.attributes()) == to_map(expected.attributes());
 }
 
 Status check_part_sizes(const proto::Manifest& manifest) {
@@ -78,7 +89,7 @@ void DatasetService::restore_record(const wire::CatalogRecord& record, Restorati
 }
 
 void DatasetService::finish_restoring(const Restoration& restoration) {
-  datasets_.finish_restoring();
+  datasets_.finish_restoring(pages_.get_user_bytes());
   for (const DatasetEntry* sealed : restoration.sealed_datasets) compactor_.add_sealed_dataset(*sealed);
   // The previous leader failed while it was saving these.
   for (const uint64_t dataset_id : restoration.incomplete_dataset_ids) {
@@ -87,12 +98,67 @@ void DatasetService::finish_restoring(const Restoration& restoration) {
   }
 }
 
+void DatasetService::prepare_request(const Request& request, DatasetPager::Callback on_resident) {
+  if (request.has_list_datasets() || request.has_watch_datasets() || request.has_get_dataset() ||
+      request.delete_datasets().datasets_size() > kMaximumDeletedDatasetCount)
+    return on_resident({});
+  std::vector<std::string> names{request.dataset_name()};
+  if (request.delete_datasets().has_unchanged_dataset())
+    names.push_back(request.delete_datasets().unchanged_dataset().name());
+  for (const wire::DatasetSummary& summary : request.delete_datasets().datasets())
+    names.push_back(summary.name());
+  use_datasets(std::move(names), std::move(on_resident));
+}
+
+void DatasetService::use_datasets(std::vector<std::string> names, DatasetPager::Callback on_resident) {
+  auto mark_used = [this, names, on_resident = std::move(on_resident)](const Status& status) {
+    for (const std::string& name : names) {
+      if (DatasetEntry* dataset = datasets_.find_entry(name)) dataset->last_use_time = context_.uptime;
+    }
+    on_resident(status);
+  };
+  pager_.page_in(std::move(names), std::move(mark_used));
+}
+
+void DatasetService::answer_listing(const Principal& principal, const Request& request, Responder respond) {
+  ListingResult result = list_datasets(datasets_, pages_, principal, request);
+  if (result.missing_page == nullptr) return respond(std::move(result.response));
+  pages_.load_page(*result.missing_page, [this, principal, request, respond](const Status& status) {
+    status.ok() ? answer_listing(principal, request, respond) : respond(status);
+  });
+}
+
+void DatasetService::describe_dataset(const Principal& principal, const Request& request, Responder respond) {
+  const std::string& name = request.dataset_name();
+  wire::CatalogResponse response;
+  if (const DatasetEntry* dataset = datasets_.find_entry(name)) {
+    *response.add_datasets() = datasets_.summarize_dataset(*dataset);
+  } else if (const wire::PageInfo* info = pages_.find_covering_page(name)) {
+    const wire::DatasetPage* page = pages_.find_cached_page(*info);
+    if (page == nullptr) {
+      return pages_.load_page(*info, [this, principal, request, respond](const Status& status) {
+        status.ok() ? describe_dataset(principal, request, respond) : respond(status);
+      });
+    }
+    if (const wire::PagedDataset* paged = find_paged_dataset(*page, name))
+      *response.add_datasets() = datasets_.summarize_dataset(*paged);
+  }
+  if (response.datasets().empty() ||
+      (request.dataset_id() != 0 && request.dataset_id() != response.datasets(0).dataset_id()))
+    return respond(make_missing_dataset_error(name));
+  const wire::DatasetSummary& summary = response.datasets(0);
+  const Status status =
+      check_read_permission(principal, name, {summary.user(), to_vector(summary.readers())});
+  status.ok() ? respond(std::move(response)) : respond(status);
+}
+
 void DatasetService::handle_request(const StorageCaller& caller, const Request& request, Responder respond) {
   const std::string& name = request.dataset_name();
   if (request.has_create_stream()) return respond(to_response(create_stream(caller, request)));
   const Principal principal{caller.user, caller.is_administrator};
   if (request.has_watch_datasets()) return watches_.add_watch(principal, request, std::move(respond));
-  if (request.has_list_datasets()) return respond(datasets_.list_datasets(principal, request));
+  if (request.has_list_datasets()) return answer_listing(principal, request, std::move(respond));
+  if (request.has_get_dataset()) return describe_dataset(principal, request, std::move(respond));
   if (request.has_delete_datasets())
     return respond(to_response(delete_requested_datasets(principal, request.delete_datasets())));
 
@@ -111,11 +177,6 @@ void DatasetService::handle_request(const StorageCaller& caller, const Request& 
     });
   }
   if (request.has_open_dataset()) return open_dataset(name, request.accepts_data_loss(), std::move(respond));
-  if (request.has_get_dataset()) {
-    wire::CatalogResponse response;
-    *response.add_datasets() = datasets_.summarize_dataset(*dataset);
-    return respond(std::move(response));
-  }
 
   if (!principal.has_access_to(dataset->record.user())) {
     return respond(make_foreign_dataset_error(dataset->record, caller.user));
@@ -206,8 +267,8 @@ void DatasetService::save_dataset(wire::DatasetRecord record, const proto::Manif
 }
 
 void DatasetService::open_dataset(const std::string& name, bool accepts_data_loss, Responder respond) {
-  // After the barrier, the view includes everything that preceded the request.
-  context_.log.submit_barrier([this, name, accepts_data_loss, respond = std::move(respond)] {
+  auto send_manifest = [this, name, accepts_data_loss, respond = std::move(respond)](const Status& status) {
+    if (!status.ok()) return respond(status);
     const DatasetView* view = datasets_.find_view(name);
     if (view == nullptr) return respond(make_missing_dataset_error(name));
     if (!view->error.ok() && !accepts_data_loss) return respond(view->error);
@@ -216,7 +277,9 @@ void DatasetService::open_dataset(const std::string& name, bool accepts_data_los
     blocks_.fill_locations(*response.mutable_manifest() = view->manifest);
     collector_.lease_manifest(response.manifest());
     respond(std::move(response));
-  });
+  };
+  // After the barrier, the view includes everything that preceded the request.
+  context_.log.submit_barrier([this, name, send_manifest] { use_datasets({name}, send_manifest); });
 }
 
 Status DatasetService::delete_requested_datasets(const Principal& principal,
@@ -224,6 +287,12 @@ Status DatasetService::delete_requested_datasets(const Principal& principal,
   if (request.datasets_size() > kMaximumDeletedDatasetCount) {
     return make_error(ErrorCode::kInvalidArgument, "cannot delete {} datasets at once; the limit is {}",
                       request.datasets_size(), kMaximumDeletedDatasetCount);
+  }
+  if (const wire::DatasetSummary& expected = request.unchanged_dataset(); request.has_unchanged_dataset()) {
+    const DatasetEntry* dataset = datasets_.find_entry(expected.name());
+    if (dataset == nullptr || !get_dataset_access(dataset->record).permits_reading(principal) ||
+        !is_unchanged(dataset->record, expected))
+      return make_error(ErrorCode::kAborted, "dataset '{}' has changed since it was read", expected.name());
   }
   std::vector<DatasetEntry*> datasets;
   for (const wire::DatasetSummary& summary : request.datasets()) {
@@ -279,6 +348,7 @@ void DatasetService::advance_all_streams() {
   compaction_recovery_.retry_candidates();
   verify_pinned_streams();
   compactor_.advance_compactions();
+  pager_.page_out_if_due();
   for (auto entry = open_streams_.begin(); entry != open_streams_.end();) advance_stream((entry++)->first);
 }
 
@@ -291,7 +361,7 @@ bool DatasetService::verify_restored_stream(DatasetEntry& dataset) {
   // A compaction deletes the blocks of all sealed and open segments.
   const OpenStream* stream = find_value(open_streams_, dataset.id);
   if (stream != nullptr && stream->lacks_segment_replicas()) return false;
-  if (!dataset.has_index_block &&
+  if (!dataset.index_block &&
       !std::ranges::all_of(dataset.retention_ids, std::bind_front(&BlockTable::is_readable, &blocks_)))
     return false;
   dataset.record.set_verified_generation(context_.generation);

@@ -1,7 +1,7 @@
 // Executes the requests that concern datasets and streams, and checks their ownership.
 #pragma once
 
-#include "storage/catalog/dataset_compactor.h"
+#include "storage/catalog/dataset_pager.h"
 #include "storage/catalog/dataset_watches.h"
 #include "storage/catalog/garbage_collector.h"
 #include "storage/catalog/open_stream.h"
@@ -10,8 +10,12 @@ namespace lockstep::storage {
 
 class DatasetService {
  public:
-  DatasetService(CatalogContext& context, BlockTable& blocks, GarbageCollector& collector)
-      : context_(context), blocks_(blocks), collector_(collector), datasets_(context, blocks) {}
+  DatasetService(CatalogContext& context, BlockTable& blocks, GarbageCollector& collector, PageStore& pages)
+      : context_(context),
+        blocks_(blocks),
+        collector_(collector),
+        pages_(pages),
+        datasets_(context, blocks) {}
 
   struct Restoration {
     DatasetEntry* last_dataset = nullptr;
@@ -24,8 +28,14 @@ class DatasetService {
   void finish_restoring(const Restoration& restoration);
   const DatasetTable& get_table() const { return datasets_; }
   CompactionRecovery& get_compaction_recovery() { return compaction_recovery_; }
+  DatasetPager& get_pager() { return pager_; }
 
+  /// Calls `on_resident` when `request` can be executed. Listings and descriptions need no page-in.
+  void prepare_request(const wire::CatalogRequest& request, DatasetPager::Callback on_resident);
+  /// Like DatasetPager::page_in, and the datasets count as used.
+  void use_datasets(std::vector<std::string> names, DatasetPager::Callback on_resident);
   void handle_request(const StorageCaller& caller, const wire::CatalogRequest& request, Responder respond);
+  /// Requires that `record.name` is not paged out.
   void save_dataset(wire::DatasetRecord record, const proto::Manifest& manifest);
   void set_dataset_pinned(const std::string& name, JobId job_id, bool is_pinned) {
     datasets_.set_pinned(name, job_id, is_pinned);
@@ -34,13 +44,15 @@ class DatasetService {
   void handle_merge_result(const wire::MergeResult& result) { compactor_.handle_merge_result(result); }
   void handle_fenced_segment(WorkerId worker_id, const wire::FencedSegment& answer);
   void answer_due_watches() { watches_.answer_due_watches(); }
-  /// Also compacts sealed datasets.
+  /// Also compacts sealed datasets and pages them out.
   void advance_all_streams();
   /// Advances only the streams that wait for workers' reports.
   void advance_recovering_streams();
 
  private:
   void handle_stream_request(DatasetEntry& dataset, const wire::CatalogRequest& request, Responder respond);
+  void answer_listing(const Principal& principal, const wire::CatalogRequest& request, Responder respond);
+  void describe_dataset(const Principal& principal, const wire::CatalogRequest& request, Responder respond);
   Status create_stream(const StorageCaller& caller, const wire::CatalogRequest& request);
   void open_dataset(const std::string& name, bool accepts_data_loss, Responder respond);
   Status delete_requested_datasets(const Principal& principal, const wire::DeleteDatasets& request);
@@ -55,11 +67,13 @@ class DatasetService {
   CatalogContext& context_;
   BlockTable& blocks_;
   GarbageCollector& collector_;
+  PageStore& pages_;
   DatasetTable datasets_;
-  DatasetWatches watches_{context_, datasets_};
+  DatasetWatches watches_{context_, datasets_, pages_};
   CompactionRecovery compaction_recovery_{context_, blocks_, collector_, datasets_,
                                           [this](const DatasetEntry& dataset) { close_stream(dataset); }};
   DatasetCompactor compactor_{context_, blocks_, compaction_recovery_, datasets_};
+  DatasetPager pager_{context_, blocks_, collector_, datasets_, compaction_recovery_, pages_};
   std::map<uint64_t, OpenStream> open_streams_;
   std::set<uint64_t> recovering_stream_ids_;
   /// Sealed streams that still have writer records. Deleting them later keeps the seal short.

@@ -12,8 +12,6 @@ namespace {
 constexpr size_t kMaximumNameSizeBytes = 255;
 constexpr int kMaximumReaderCount = 1000;
 constexpr size_t kMaximumAttributesSizeBytes = size_t{256} << 10;
-/// Bounds the time for which one request occupies the leader.
-constexpr size_t kListingPageNameCount = 100'000;
 constexpr size_t kPartsRecordSizeBytes = size_t{256} << 10;
 
 }  // namespace
@@ -26,6 +24,23 @@ DatasetEntry& DatasetTable::restore_dataset(uint64_t dataset_id, const wire::Dat
 void DatasetTable::restore_parts(DatasetEntry& dataset, const wire::PartsRecord& parts) {
   retain_parts(dataset, parts);
   publish_parts(dataset.record.name(), parts);
+}
+
+void DatasetTable::finish_restoring(const std::map<std::string, uint64_t>& paged_bytes) {
+  for (const auto& [user, size_bytes] : paged_bytes) stored_bytes_[user] += size_bytes;
+  announces_changes_ = true;
+}
+
+void DatasetTable::add_paged_dataset(const wire::PagedDataset& paged, const wire::PartsRecord& parts) {
+  announces_changes_ = false;
+  restore_parts(restore_dataset(paged.dataset_id(), paged.record()), parts);
+  announces_changes_ = true;
+  stored_bytes_[paged.record().user()] -= paged.size_bytes();
+}
+
+std::vector<RetentionId> DatasetTable::remove_paged_dataset(const std::string& name) {
+  views_.erase(name);
+  return std::move(entries_.extract(name).mapped().retention_ids);
 }
 
 DatasetEntry* DatasetTable::find_entry(std::string_view name) { return find_value(entries_, name); }
@@ -43,31 +58,11 @@ const DatasetView* DatasetTable::find_view(std::string_view name) const {
   return entry == nullptr ? nullptr : &entry->parse_parts();
 }
 
-wire::CatalogResponse DatasetTable::list_datasets(const Principal& principal,
-                                                  const wire::CatalogRequest& request) const {
-  const std::string& name_prefix = request.dataset_name();
-  wire::CatalogResponse response;
-  const wire::ListingPage& page = request.listing_page();
-  std::vector<const DatasetEntry*> datasets;
-  size_t size_bytes = 0;
-  size_t visited_count = 0;
-  for (auto entry = entries_.lower_bound(std::max(name_prefix, page.first_name()));
-       entry != entries_.end() && entry->first.starts_with(name_prefix); ++entry, ++visited_count) {
-    if (request.has_listing_page() &&
-        (size_bytes >= kListingPageSizeBytes || visited_count == kListingPageNameCount)) {
-      response.set_next_name(entry->first);
-      break;
-    }
-    if (!get_dataset_access(entry->second.record).permits_reading(principal)) continue;
-    datasets.push_back(&entry->second);
-    if (page.newest_count() == 0) size_bytes += entry->second.record.ByteSizeLong();
-  }
-  if (page.newest_count() > 0) {
-    keep_greatest(datasets, page.newest_count(),
-                  [](const DatasetEntry* dataset) { return dataset->record.creation_time(); });
-  }
-  for (const DatasetEntry* dataset : datasets) *response.add_datasets() = summarize_dataset(*dataset);
-  return response;
+wire::PartsRecord DatasetTable::get_parts(const DatasetEntry& dataset) const {
+  wire::PartsRecord parts;
+  *parts.mutable_parts() = find_view(dataset.record.name())->manifest.parts();
+  if (dataset.index_block) *parts.mutable_index_block() = *dataset.index_block;
+  return parts;
 }
 
 Status DatasetTable::check_new_name(std::string_view name) const {
@@ -95,7 +90,8 @@ DatasetEntry& DatasetTable::create_dataset(wire::DatasetRecord record, const pro
   record.set_creation_generation(context_.generation);
   record.set_verified_generation(context_.generation);
   record.set_partition_count(manifest.partition_count());
-  DatasetEntry& dataset = entries_[record.name()] = {.id = context_.generate_id(), .record = record};
+  DatasetEntry& dataset = entries_[record.name()] = {
+      .id = context_.generate_id(), .record = record, .last_use_time = context_.uptime};
 
   // The parts may need several transactions. The record comes last and makes them visible.
   wire::PartsRecord parts;
@@ -176,13 +172,15 @@ void DatasetTable::set_wait_reason(const DatasetEntry& dataset, const std::strin
   context_.effects.changed_datasets.push_back(dataset.record.name());
 }
 
-void DatasetTable::store_record(const DatasetEntry& dataset) {
+void DatasetTable::store_record(DatasetEntry& dataset) {
+  dataset.last_use_time = context_.uptime;
   context_.log.submit_mutation(
       {.puts = {make_dataset_put(dataset.id, dataset.record)}},
       [this, dataset_id = dataset.id, record = dataset.record] { publish_record(dataset_id, record); });
 }
 
 void DatasetTable::append_parts(DatasetEntry& dataset, wire::PartsRecord parts, Mutation mutation) {
+  dataset.last_use_time = context_.uptime;
   if (parts.parts().empty()) return context_.log.submit_mutation(std::move(mutation));
   mutation.puts.push_back(make_parts_put(dataset.id, dataset.part_count, parts));
   retain_parts(dataset, parts);
@@ -196,6 +194,7 @@ void DatasetTable::replace_parts(DatasetEntry& dataset, const wire::PartsRecord&
   const uint64_t old_record_count = std::exchange(dataset.record_count, 0);
   stored_bytes_[dataset.record.user()] -= dataset.size_bytes;
   dataset.part_count = dataset.size_bytes = 0;
+  dataset.last_use_time = context_.uptime;
   retain_parts(dataset, parts);
   LOCKSTEP_CHECK(dataset.record_count == old_record_count);
   // The view changes at once, because the record of a job that is submitted now follows this mutation.
@@ -237,13 +236,16 @@ void DatasetTable::retain_parts(DatasetEntry& dataset, const wire::PartsRecord& 
     dataset.record_count += count_distinct_records(part);
   }
   dataset.retention_ids.push_back(blocks_.retain_manifest(manifest, get_policy(dataset)));
+  for (const proto::Part& part : parts.parts())
+    blocks_.set_outside_pages(to_block_key(part.block().id()), true);
   if (!parts.has_index_block()) return;
-  dataset.has_index_block = true;
+  dataset.index_block = parts.index_block();
   dataset.retention_ids.push_back(blocks_.retain_block(parts.index_block(), get_policy(dataset)));
+  blocks_.set_outside_pages(to_block_key(parts.index_block().id()), true);
 }
 
 void DatasetTable::announce_change(const std::string& name, const DatasetView& view) {
-  if (is_restoring_) return;
+  if (!announces_changes_) return;
   context_.effects.changed_datasets.push_back(name);
   changes_.push_back({name, view.access});
 }
@@ -310,21 +312,31 @@ Status check_read_permission(const Principal& principal, std::string_view name, 
 }
 
 wire::DatasetSummary DatasetTable::summarize_dataset(const DatasetEntry& dataset) const {
+  return summarize_record(dataset.id, dataset.record, dataset.record_count, dataset.size_bytes);
+}
+
+wire::DatasetSummary DatasetTable::summarize_dataset(const wire::PagedDataset& dataset) const {
+  return summarize_record(dataset.dataset_id(), dataset.record(), dataset.record_count(),
+                          dataset.size_bytes());
+}
+
+wire::DatasetSummary DatasetTable::summarize_record(uint64_t dataset_id, const wire::DatasetRecord& record,
+                                                    uint64_t record_count, uint64_t size_bytes) const {
   wire::DatasetSummary summary;
-  summary.set_name(dataset.record.name());
-  summary.set_user(dataset.record.user());
-  summary.set_dataset_id(dataset.id);
-  summary.set_is_stream(dataset.record.is_stream());
-  summary.set_is_sealed(dataset.record.state() == wire::DATASET_STATE_SEALED);
-  summary.set_record_count(dataset.record_count);
-  summary.set_size_bytes(dataset.size_bytes);
-  summary.set_creation_time(dataset.record.creation_time());
-  const bool has_running_time = dataset.record.has_creation_running_seconds();
+  summary.set_name(record.name());
+  summary.set_user(record.user());
+  summary.set_dataset_id(dataset_id);
+  summary.set_is_stream(record.is_stream());
+  summary.set_is_sealed(record.state() == wire::DATASET_STATE_SEALED);
+  summary.set_record_count(record_count);
+  summary.set_size_bytes(size_bytes);
+  summary.set_creation_time(record.creation_time());
   summary.set_age_seconds(context_.clock.compute_age_seconds(
-      dataset.record.creation_time(),
-      has_running_time ? std::optional(dataset.record.creation_running_seconds()) : std::nullopt));
-  *summary.mutable_attributes() = dataset.record.attributes();
-  *summary.mutable_readers() = dataset.record.readers();
+      record.creation_time(), record.has_creation_running_seconds()
+                                  ? std::optional(record.creation_running_seconds())
+                                  : std::nullopt));
+  *summary.mutable_attributes() = record.attributes();
+  *summary.mutable_readers() = record.readers();
   return summary;
 }
 

@@ -1,13 +1,10 @@
-// The catalog's namespace of saved datasets and streams, with their manifests.
+// The catalog's resident saved datasets and streams, with their manifests.
 #pragma once
 
-#include "proto/storage_records.pb.h"
 #include "storage/catalog/block_table.h"
+#include "storage/catalog/page_store.h"
 
 namespace lockstep::storage {
-
-/// A response with summaries of datasets ends after this size.
-inline constexpr size_t kListingPageSizeBytes = size_t{1} << 20;
 
 /// A durable change of a dataset.
 struct DatasetChange {
@@ -23,7 +20,8 @@ struct DatasetEntry {
   uint64_t record_count = 0;
   uint64_t size_bytes = 0;
   std::vector<RetentionId> retention_ids;
-  bool has_index_block = false;  ///< It is compacted.
+  std::optional<proto::BlockRef> index_block;  ///< Set if it is compacted.
+  Duration last_use_time{};                    ///< At least the time of its last mutation.
 };
 
 class DatasetTable {
@@ -32,17 +30,21 @@ class DatasetTable {
 
   DatasetEntry& restore_dataset(uint64_t dataset_id, const wire::DatasetRecord& record);
   void restore_parts(DatasetEntry& dataset, const wire::PartsRecord& parts);
-  /// From now on, the table announces its changes.
-  void finish_restoring() { is_restoring_ = false; }
+  /// From now on, the table announces its changes. `paged_bytes` are those of each owner in the pages.
+  void finish_restoring(const std::map<std::string, uint64_t>& paged_bytes);
+  /// These two change only the memory, and announce nothing. The second returns the dataset's retentions.
+  void add_paged_dataset(const wire::PagedDataset& paged, const wire::PartsRecord& parts);
+  std::vector<RetentionId> remove_paged_dataset(const std::string& name);
 
   DatasetEntry* find_entry(std::string_view name);
   const std::map<std::string, DatasetEntry, std::less<>>& get_entries() const { return entries_; }
   /// Unlike the entry, the view shows only durable state.
   const DatasetView* find_view(std::string_view name) const;
-  /// Lists only the datasets that `principal` may read.
-  wire::CatalogResponse list_datasets(const Principal& principal, const wire::CatalogRequest& request) const;
+  /// Requires a dataset whose mutations are durable.
+  wire::PartsRecord get_parts(const DatasetEntry& dataset) const;
   std::vector<DatasetChange> take_changes() { return std::exchange(changes_, {}); }
   wire::DatasetSummary summarize_dataset(const DatasetEntry& dataset) const;
+  wire::DatasetSummary summarize_dataset(const wire::PagedDataset& dataset) const;
   const std::map<std::string, uint64_t>& get_stored_bytes() const { return stored_bytes_; }
   Status check_new_name(std::string_view name) const;
   ReplicationPolicy get_policy(const DatasetEntry& dataset) const;
@@ -55,7 +57,7 @@ class DatasetTable {
   Status set_shared(DatasetEntry& dataset, const wire::SetShared& request);
   void set_wait_reason(const DatasetEntry& dataset, const std::string& wait_reason);
   /// Persists `dataset.record`.
-  void store_record(const DatasetEntry& dataset);
+  void store_record(DatasetEntry& dataset);
   /// Retains `parts` and appends them to the manifest, atomically with `mutation`.
   void append_parts(DatasetEntry& dataset, wire::PartsRecord parts, Mutation mutation);
   /// Replaces the manifest of a sealed dataset, and persists `dataset.record` in the same transaction.
@@ -75,6 +77,8 @@ class DatasetTable {
     DatasetView& parse_parts();
   };
 
+  wire::DatasetSummary summarize_record(uint64_t dataset_id, const wire::DatasetRecord& record,
+                                        uint64_t record_count, uint64_t size_bytes) const;
   void retain_parts(DatasetEntry& dataset, const wire::PartsRecord& parts);
   void announce_change(const std::string& name, const DatasetView& view);
   void publish_record(uint64_t dataset_id, const wire::DatasetRecord& record);
@@ -86,8 +90,8 @@ class DatasetTable {
   mutable std::map<std::string, LazyView, std::less<>> views_;
   std::vector<DatasetChange> changes_;
   std::set<std::pair<std::string, JobId>> pins_;
-  std::map<std::string, uint64_t> stored_bytes_;  ///< By owner.
-  bool is_restoring_ = true;
+  std::map<std::string, uint64_t> stored_bytes_;  ///< By owner, including the paged-out datasets.
+  bool announces_changes_ = false;
 };
 
 /// Fails, without a change, if the attributes would exceed their limit.

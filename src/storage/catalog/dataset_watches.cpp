@@ -1,5 +1,7 @@
 #include "storage/catalog/dataset_watches.h"
 
+#include "storage/catalog/dataset_listing.h"
+#include "storage/format/containers.h"
 #include "storage/format/fingerprint.h"
 #include "storage/format/stream_limits.h"
 
@@ -53,19 +55,36 @@ bool DatasetWatches::answer_watch(Watch& watch) {
   wire::CatalogResponse response;
   size_t size_bytes = 0;
   for (auto name = names.begin(); name != names.end() && !needs_listing; ++name) {
-    const DatasetEntry* dataset = datasets_.find_entry(*name);
-    if (dataset != nullptr && get_dataset_access(dataset->record).permits_reading(watch.principal)) {
-      size_bytes += (*response.add_datasets() = datasets_.summarize_dataset(*dataset)).ByteSizeLong();
-    } else {
-      response.add_deleted_names(std::string(*name));
-    }
-    needs_listing = size_bytes > kListingPageSizeBytes;
+    const int previous_count = response.datasets_size();
+    needs_listing = !add_current_state(watch.principal, *name, response);
+    if (response.datasets_size() > previous_count) size_bytes += response.datasets().rbegin()->ByteSizeLong();
+    needs_listing |= size_bytes > kListingPageSizeBytes;
   }
   if (needs_listing) response.Clear();
   response.set_needs_listing(needs_listing);
   response.mutable_next_cursor()->set_epoch(get_term_id(context_));
   response.mutable_next_cursor()->set_change_count(change_count);
+  response.mutable_next_cursor()->set_page_out_count(pages_.get_page_out_count());
   watch.respond(std::move(response));
+  return true;
+}
+
+bool DatasetWatches::add_current_state(const Principal& principal, std::string_view name,
+                                       wire::CatalogResponse& response) {
+  std::optional<wire::DatasetSummary> summary;
+  if (const DatasetEntry* dataset = datasets_.find_entry(name)) {
+    summary = datasets_.summarize_dataset(*dataset);
+  } else if (const wire::PageInfo* info = pages_.find_covering_page(name)) {
+    const wire::DatasetPage* page = pages_.find_cached_page(*info);
+    if (page == nullptr) return false;
+    if (const wire::PagedDataset* paged = find_paged_dataset(*page, name))
+      summary = datasets_.summarize_dataset(*paged);
+  }
+  if (summary && DatasetAccess{summary->user(), to_vector(summary->readers())}.permits_reading(principal)) {
+    *response.add_datasets() = *std::move(summary);
+  } else {
+    response.add_deleted_names(std::string(name));
+  }
   return true;
 }
 

@@ -10,7 +10,8 @@ namespace lockstep::storage {
 
 class DatasetWatches {
  public:
-  DatasetWatches(CatalogContext& context, DatasetTable& datasets) : context_(context), datasets_(datasets) {}
+  DatasetWatches(CatalogContext& context, DatasetTable& datasets, PageStore& pages)
+      : context_(context), datasets_(datasets), pages_(pages) {}
 
   void add_watch(const Principal& principal, const wire::CatalogRequest& request, Responder respond);
   /// Takes the table's latest changes, and answers the watches that they concern or whose time has expired.
@@ -27,9 +28,12 @@ class DatasetWatches {
 
   /// Returns false if the watch keeps waiting.
   bool answer_watch(Watch& watch);
+  /// Returns false if the dataset may be in a page that is not cached.
+  bool add_current_state(const Principal& principal, std::string_view name, wire::CatalogResponse& response);
 
   CatalogContext& context_;
   DatasetTable& datasets_;
+  PageStore& pages_;
   std::deque<DatasetChange> recent_changes_;
   uint64_t dropped_change_count_ = 1;  ///< Nonzero, so that a cursor of 0 is always too old.
   std::list<Watch> watches_;

@@ -29,8 +29,12 @@ void GarbageCollector::add_writer(uint64_t writer_id, const ReplicationPolicy& p
 }
 
 void GarbageCollector::remove_writer(uint64_t writer_id) {
+  const bool had_writer = has_writer(writer_id);
   writer_policies_.erase(writer_id);
-  for (const BlockKey key : blocks_.list_unretained_blocks(writer_id)) examine_block(key);
+  for (const BlockKey key : blocks_.list_unretained_blocks(writer_id)) {
+    if (had_writer) blocks_.set_outside_pages(key, true);
+    examine_block(key);
+  }
 }
 
 void GarbageCollector::restore_lease(const wire::LeaseRecord& record) {
@@ -132,10 +136,32 @@ bool GarbageCollector::is_protected(BlockKey key, const BlockEntry& block) const
          (!block.was_retained && writer_policies_.contains(key.writer_id));
 }
 
-bool GarbageCollector::is_garbage(BlockKey key) const {
+bool GarbageCollector::classify_block(BlockKey key) {
   const BlockEntry* block = blocks_.find_block(key);
-  return block != nullptr && block->retention_ids.empty() && !block->is_open_segment &&
-         !is_protected(key, *block) && !std::ranges::all_of(block->replicas, &ReplicaEntry::is_deleting);
+  if (block == nullptr) unverified_keys_.erase(key);
+  if (block == nullptr || !block->retention_ids.empty() || block->is_open_segment ||
+      is_protected(key, *block) || std::ranges::all_of(block->replicas, &ReplicaEntry::is_deleting))
+    return false;
+  if (block->is_outside_pages || !context_.has_pages) return true;
+  if (!verifying_keys_.contains(key)) unverified_keys_.insert(key);
+  return false;
+}
+
+void GarbageCollector::begin_verification() {
+  if (verifying_keys_.size() < unverified_keys_.size()) verifying_keys_.swap(unverified_keys_);
+  verifying_keys_.merge(std::exchange(unverified_keys_, {}));
+}
+
+void GarbageCollector::end_verification(bool is_complete) {
+  if (!is_complete) return;
+  if (verified_keys_.size() < verifying_keys_.size()) verified_keys_.swap(verifying_keys_);
+  verified_keys_.merge(std::exchange(verifying_keys_, {}));
+}
+
+void GarbageCollector::set_paged_out(BlockKey key) {
+  blocks_.set_outside_pages(key, false);
+  verifying_keys_.erase(key);
+  verified_keys_.erase(key);
 }
 
 std::shared_ptr<const ReplicationPolicy> GarbageCollector::find_provisional_policy(BlockKey key) const {
@@ -151,7 +177,9 @@ std::shared_ptr<const ReplicationPolicy> GarbageCollector::find_provisional_poli
 }
 
 void GarbageCollector::examine_block(BlockKey key) {
-  if (is_garbage(key)) candidates_.insert(key);
+  // No dataset is paged out while one of its writers exists.
+  if (has_writer(key.writer_id)) blocks_.set_outside_pages(key, true);
+  if (classify_block(key)) candidates_.insert(key);
   const BlockEntry* block = blocks_.find_block(key);
   if (block == nullptr || block->is_provisional == (find_provisional_policy(key) != nullptr)) return;
   if (block->is_provisional) return blocks_.set_provisional_policy(key, nullptr);
@@ -166,6 +194,11 @@ void GarbageCollector::collect_garbage() {
     if (auto policy = find_provisional_policy(key); policy && blocks_.find_block(key)->is_readable)
       blocks_.set_provisional_policy(key, std::move(policy));
   }
+  for (size_t count = 0; count < kMaximumCollectionBlockCount && !verified_keys_.empty(); ++count) {
+    const BlockKey key = verified_keys_.extract(verified_keys_.begin()).value();
+    blocks_.set_outside_pages(key, true);
+    examine_block(key);
+  }
   if (context_.uptime < std::max(next_collection_time_, context_.options.deletion_delay)) return;
   next_collection_time_ = context_.uptime + kCollectionInterval;
   expire_leases();
@@ -176,7 +209,7 @@ void GarbageCollector::collect_garbage() {
   std::vector<BlockKey> keys;
   for (size_t count = 0; !candidates_.empty() && count < kMaximumCollectionBlockCount; ++count) {
     const BlockKey key = candidates_.extract(candidates_.begin()).value();
-    if (is_garbage(key)) keys.push_back(key);
+    if (classify_block(key)) keys.push_back(key);
   }
   if (!candidates_.empty()) next_collection_time_ = context_.uptime;
   if (keys.empty()) return;
@@ -188,7 +221,7 @@ void GarbageCollector::collect_garbage() {
 void GarbageCollector::delete_blocks(const std::vector<BlockKey>& keys) {
   if (is_suspended_) return candidates_.insert(keys.begin(), keys.end());
   for (const BlockKey key : keys) {
-    if (!is_garbage(key)) continue;
+    if (!classify_block(key)) continue;
     for (const ReplicaEntry& replica : blocks_.find_block(key)->replicas) {
       blocks_.delete_replica(key, replica.worker_id);
     }

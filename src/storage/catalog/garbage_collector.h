@@ -24,6 +24,19 @@ class GarbageCollector {
   void set_suspended(bool is_suspended) { is_suspended_ = is_suspended; }
   bool is_suspended() const { return is_suspended_; }
 
+  bool has_writer(uint64_t writer_id) const { return writer_policies_.contains(writer_id); }
+  bool protects_writer(uint64_t writer_id) const {
+    return has_writer(writer_id) || lease_counts_.contains(writer_id);
+  }
+
+  /// Whether unprotected blocks wait for the proof that no page names them.
+  bool has_unverified_blocks() const { return !unverified_keys_.empty() || !verifying_keys_.empty(); }
+  /// The caller passes every block of every page to set_paged_out, and then ends the verification. The other
+  /// blocks that were waiting at its beginning are garbage if it `is_complete`.
+  void begin_verification();
+  void end_verification(bool is_complete);
+  void set_paged_out(BlockKey key);
+
   /// Queues a changed block for deletion if it is unprotected.
   void examine_block(BlockKey key);
   /// Expires leases and deletes the queued blocks, if a collection is due.
@@ -40,7 +53,9 @@ class GarbageCollector {
   };
 
   bool is_protected(BlockKey key, const BlockEntry& block) const;
-  bool is_garbage(BlockKey key) const;
+  /// Returns whether the block is garbage. One that only a page can protect starts to wait for a
+  /// verification.
+  bool classify_block(BlockKey key);
   /// Returns nullptr unless the block is unretained, protected and replicated.
   std::shared_ptr<const ReplicationPolicy> find_provisional_policy(BlockKey key) const;
   void store_lease(uint64_t session_id, const Lease& lease);
@@ -59,6 +74,9 @@ class GarbageCollector {
   /// Of the leased writers that have required labels.
   std::unordered_map<uint64_t, std::shared_ptr<const ReplicationPolicy>> upload_policies_;
   std::set<BlockKey> candidates_;
+  std::set<BlockKey> unverified_keys_;
+  std::set<BlockKey> verifying_keys_;
+  std::set<BlockKey> verified_keys_;
   Duration next_collection_time_{};
   bool is_suspended_ = false;
 };

@@ -26,6 +26,8 @@ class ReplicaRepair {
   /// Ends that delay, once the worker's new inventory has shown which replicas it has kept.
   void resume_repairs(WorkerId worker_id);
 
+  /// Counts the readable blocks that lack a replica.
+  size_t get_pending_count() const { return repairs_.size(); }
   bool is_being_copied(BlockKey key) const;
   void add_metrics(std::map<std::string, double>& metrics) const;
 

@@ -4,8 +4,9 @@
 
 #include "common/error_message.h"
 #include "storage/catalog/catalog_records.h"
+#include "storage/catalog/dataset_listing.h"
 #include "storage/catalog/dataset_service.h"
-#include "storage/catalog/replica_repair.h"
+#include "storage/catalog/page_audit.h"
 #include "storage/catalog/request_history.h"
 #include "storage/catalog/space_monitor.h"
 #include "storage/format/block_grant.h"
@@ -35,7 +36,9 @@ class Catalog final : public StorageCatalog {
     std::optional<wire::ClockRecord> clock;
     double newest_creation_time = 0;
     for (const MetadataEntry& entry : snapshot.entries) {
-      if (!entry.key.starts_with(kStorageKeyPrefix) || entry.key == kObsoleteSequenceKey) continue;
+      if (!entry.key.starts_with(kStorageKeyPrefix) || entry.key == kObsoleteSequenceKey ||
+          entry.key == kPageDigestKey)
+        continue;
       LOCKSTEP_ASSIGN_OR_RETURN(wire::CatalogRecord record, parse_catalog_record(entry));
       if (record.has_draining_worker_id()) {
         context_.workers.set_draining({record.draining_worker_id()}, true);
@@ -45,6 +48,12 @@ class Catalog final : public StorageCatalog {
         request_history_.restore_record(record.request_history());
       } else if (record.has_clock()) {
         clock = record.clock();
+      } else if (record.has_page_directory()) {
+        pages_.restore_directory(record.page_directory());
+      } else if (record.has_page_totals()) {
+        pages_.restore_totals(record.page_totals());
+      } else if (record.has_page_in()) {
+        datasets_.get_pager().get_omissions().restore_record(record.page_in());
       } else {
         newest_creation_time = std::max(newest_creation_time, record.dataset().creation_time());
         datasets_.restore_record(record, restoration);
@@ -69,6 +78,7 @@ class Catalog final : public StorageCatalog {
     repair_.expire_copies();
     datasets_.advance_all_streams();
     examine_changed_blocks();
+    audit_.advance_pass();
     collector_.collect_garbage();
   }
 
@@ -118,8 +128,11 @@ class Catalog final : public StorageCatalog {
       context_.log.submit_barrier(
           [this, caller, response = std::move(response)] { send_response(caller, response); });
     };
-    if (request.has_identity()) return execute_request_once(caller, request, std::move(respond));
-    execute_request(caller, request, std::move(respond));
+    datasets_.prepare_request(request, [this, caller, request, respond](const Status& status) {
+      if (!status.ok()) return respond(status);
+      request.has_identity() ? execute_request_once(caller, request, respond)
+                             : execute_request(caller, request, respond);
+    });
   }
 
   void handle_connection_closed(uint64_t connection_id) override {
@@ -145,6 +158,7 @@ class Catalog final : public StorageCatalog {
     if (get_drain_state(worker_id) == DrainState::kDrained) stopped_drained_worker_ids_.insert(worker_id);
     repair_.cancel_copies(worker_id);
     repair_.delay_repairs(worker_id);
+    audit_.handle_worker_lost(worker_id);
     context_.inventory_queue.remove_worker(worker_id);
     blocks_.remove_worker(worker_id);
     space_.remove_worker(worker_id);
@@ -170,8 +184,9 @@ class Catalog final : public StorageCatalog {
 
   DrainState get_drain_state(WorkerId worker_id) const override {
     if (!context_.workers.is_draining(worker_id)) return DrainState::kNone;
-    const bool is_drained = stopped_drained_worker_ids_.contains(worker_id) ||
-                            (has_inventory(worker_id) && !blocks_.has_replicas(worker_id));
+    const bool is_drained =
+        stopped_drained_worker_ids_.contains(worker_id) ||
+        (has_inventory(worker_id) && !blocks_.has_replicas(worker_id) && !pages_.has_replicas(worker_id));
     return is_drained ? DrainState::kDrained : DrainState::kDraining;
   }
 
@@ -188,6 +203,10 @@ class Catalog final : public StorageCatalog {
   RetentionId retain_manifest(const proto::Manifest& manifest, const ReplicationPolicy& policy) override {
     const RetentionId retention_id = blocks_.retain_manifest(manifest, policy);
     owner_retention_ids_[retention_id] = {};
+    for (const proto::Part& part : manifest.parts()) {
+      const BlockKey key = to_block_key(part.block().id());
+      if (collector_.has_writer(key.writer_id)) blocks_.set_outside_pages(key, true);
+    }
     return retention_id;
   }
 
@@ -213,6 +232,11 @@ class Catalog final : public StorageCatalog {
   void fill_locations(proto::Manifest& manifest) const override { blocks_.fill_locations(manifest); }
   void lease_manifest(const proto::Manifest& manifest) override { collector_.lease_manifest(manifest); }
 
+  void page_in_datasets(std::vector<std::string> names,
+                        std::function<void(const Status&)> on_resident) override {
+    datasets_.use_datasets(std::move(names), std::move(on_resident));
+  }
+
   const DatasetView* find_dataset(std::string_view name) const override {
     return datasets_.get_table().find_view(name);
   }
@@ -224,7 +248,12 @@ class Catalog final : public StorageCatalog {
     request.set_dataset_name(name_prefix);
     request.mutable_listing_page()->set_first_name(first_name);
     request.mutable_listing_page()->set_newest_count(newest_count);
-    const wire::CatalogResponse response = datasets_.get_table().list_datasets(principal, request);
+    const auto [response, missing_page] = list_datasets(datasets_.get_table(), pages_, principal, request);
+    if (missing_page != nullptr) {
+      if (pages_.is_corrupt(*missing_page)) return {.next_name = missing_page->last_name() + ' '};
+      pages_.load_page(*missing_page, [](const Status&) {});
+      return {.next_name = std::max<std::string>(first_name, " ")};  // No name is lower than a space.
+    }
     AttributedStreamPage page{.next_name = response.next_name()};
     for (const wire::DatasetSummary& dataset : response.datasets()) {
       if (dataset.attributes().empty()) continue;
@@ -257,6 +286,7 @@ class Catalog final : public StorageCatalog {
     record.set_source_id(source_id);
     record.set_permits_repartitioning(permits_repartitioning);
     record.mutable_required_labels()->Add(required_labels.begin(), required_labels.end());
+    // The job's submission has found the name unused, and its pin has kept it from the pages since.
     datasets_.save_dataset(std::move(record), manifest);
   }
 
@@ -274,6 +304,7 @@ class Catalog final : public StorageCatalog {
   std::vector<std::string> list_warnings() const override {
     std::vector<std::string> warnings = space_.list_warnings(context_.uptime);
     for (const auto& [worker_id, error] : get_disk_errors()) warnings.push_back(error.message());
+    pages_.add_warnings(warnings);
     return warnings;
   }
 
@@ -281,6 +312,10 @@ class Catalog final : public StorageCatalog {
     std::map<std::string, double> metrics;
     blocks_.add_metrics(metrics);
     repair_.add_metrics(metrics);
+    pages_.add_metrics(metrics);
+    audit_.add_metrics(metrics);
+    metrics["lockstep_storage_resident_datasets"] =
+        static_cast<double>(datasets_.get_table().get_entries().size());
     metrics["lockstep_storage_deletion_suspended"] = collector_.is_suspended() ? 1 : 0;
     metrics["lockstep_storage_failed_disks"] = static_cast<double>(get_disk_errors().size());
     space_.add_metrics(metrics, context_.uptime);
@@ -324,7 +359,13 @@ class Catalog final : public StorageCatalog {
     wire::WorkerStorageReport report;
     if (!report.ParseFromString(body)) return;
     if (report.has_inventory()) blocks_.apply_inventory_page(worker_id, report.inventory());
-    if (report.has_inventory() && !report.inventory().has_more()) repair_.resume_repairs(worker_id);
+    if (report.inventory().has_omission_position())
+      datasets_.get_pager().get_omissions().continue_inventory(worker_id,
+                                                               report.inventory().omission_position());
+    if (report.has_inventory() && !report.inventory().has_more()) {
+      repair_.resume_repairs(worker_id);
+      audit_.examine_worker(worker_id);
+    }
     for (const auto& replica : report.replicas()) blocks_.apply_replica(worker_id, replica, false);
     for (const auto& replica : report.probed_replicas()) blocks_.apply_replica(worker_id, replica, true);
     for (const auto& result : report.copy_results()) repair_.handle_copy_result(worker_id, result);
@@ -332,6 +373,7 @@ class Catalog final : public StorageCatalog {
     for (const auto& result : report.merge_results()) datasets_.handle_merge_result(result);
     for (const auto& answer : report.index_contents())
       datasets_.get_compaction_recovery().handle_index_content(answer);
+    audit_.handle_incomplete_datasets(to_vector(report.incomplete_dataset_names()));
     for (const auto& lookup : report.lookups()) {
       *context_.workers.get_command(worker_id).add_lookup_results() = answer_lookup(lookup, worker_id);
     }
@@ -339,6 +381,7 @@ class Catalog final : public StorageCatalog {
         context_.workers.set_disk_status(worker_id, to_status(report.disk_status()))) {
       repair_.cancel_copies(worker_id);
       blocks_.revoke_durability(worker_id);
+      audit_.examine_worker(worker_id);
     }
     if (report.has_disk_usage()) {
       space_.set_usage(worker_id, report.disk_usage(), context_.uptime);
@@ -408,6 +451,7 @@ class Catalog final : public StorageCatalog {
                                                        : Mutation{.deletes = {{.key = put.key}}});
     examine_changed_blocks();
     for (const BlockKey key : blocks_.list_worker_blocks(worker_id)) repair_.examine_block(key);
+    audit_.examine_worker(worker_id);
     return {};
   }
 
@@ -417,7 +461,9 @@ class Catalog final : public StorageCatalog {
   BlockTable blocks_{context_};
   ReplicaRepair repair_{context_, blocks_};
   GarbageCollector collector_{context_, blocks_};
-  DatasetService datasets_{context_, blocks_, collector_};
+  mutable PageStore pages_{context_};  ///< A listing uses its cache.
+  DatasetService datasets_{context_, blocks_, collector_, pages_};
+  PageAudit audit_{context_, blocks_, collector_, repair_, pages_, datasets_.get_pager()};
   SpaceMonitor space_;
   RequestHistory request_history_;
   ShardedMap<RetentionId, std::monostate>

@@ -31,8 +31,11 @@ struct CatalogOptions {
   Duration deletion_delay = std::chrono::seconds(10);
   /// The oldest fragmented datasets are compacted while all of them together have more blocks than this.
   uint64_t compaction_block_count = 20'000;
-  double compaction_bytes_per_second = 100e6;  ///< Of the whole cluster, before replication.
-  std::string data_key;                        ///< Signs the grants of blocks.
+  double compaction_bytes_per_second = 100e6;  ///< Of the whole cluster, before replication. 0: never.
+  /// Beyond this many datasets in memory, sealed ones that were unused for the duration are paged out.
+  uint64_t resident_dataset_count = 1000;
+  Duration resident_dataset_duration = std::chrono::seconds(30);
+  std::string data_key;  ///< Signs the grants of blocks.
 };
 
 struct ReplicationPolicy {
@@ -192,10 +195,16 @@ class StorageCatalog {
   /// Keeps the blocks of a manifest that is sent to a client, until its StorageClient takes over the lease.
   virtual void lease_manifest(const proto::Manifest& manifest) = 0;
 
+  /// Calls `on_resident` when none of `names` is paged out, and at once if that needs no read. It gets
+  /// kDataLoss if a page is corrupt. find_dataset and the checks of names see only resident datasets, which
+  /// include the pinned ones and those whose blocks the owner retains.
+  virtual void page_in_datasets(std::vector<std::string> names,
+                                std::function<void(const Status&)> on_resident) = 0;
   /// Returns nullptr for an unknown name. Valid until the next non-const call. A user may delete an
   /// unpinned dataset at any time, so a job retains the parts that it reads.
   virtual const DatasetView* find_dataset(std::string_view name) const = 0;
   /// Returns the streams with attributes among the `newest_count` readable datasets of one page of names.
+  /// While it reads paged-out datasets, it returns an empty page that does not advance.
   virtual AttributedStreamPage list_attributed_streams(const Principal& principal,
                                                        const std::string& name_prefix,
                                                        const std::string& first_name,

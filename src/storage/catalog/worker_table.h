@@ -26,6 +26,8 @@ class WorkerTable {
   /// Returns nullptr unless the worker is connected.
   const WorkerEntry* find_worker(WorkerId worker_id) const;
 
+  const std::map<WorkerId, WorkerEntry>& get_workers() const { return workers_; }
+
   void set_draining(WorkerId worker_id, bool is_draining);
   bool is_draining(WorkerId worker_id) const { return draining_worker_ids_.contains(worker_id); }
 

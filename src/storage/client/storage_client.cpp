@@ -39,6 +39,15 @@ DatasetInfo to_dataset_info(const wire::DatasetSummary& summary) {
   return info;
 }
 
+void add_attributes(const std::map<std::string, std::string>& values,
+                    google::protobuf::RepeatedPtrField<wire::Attribute>& attributes) {
+  for (const auto& [key, value] : values) {
+    wire::Attribute& attribute = *attributes.Add();
+    attribute.set_key(key);
+    attribute.set_value(value);
+  }
+}
+
 class BlockingClient final : public StorageClient {
  public:
   BlockingClient(EventLoop& loop, StorageClientOptions options) : loop_(loop) {
@@ -154,29 +163,45 @@ class BlockingClient final : public StorageClient {
 
   Result<std::vector<DatasetInfo>> list_datasets(std::string_view name_prefix,
                                                  uint32_t newest_count) override {
-    wire::CatalogRequest request = make_dataset_request(name_prefix);
-    request.set_list_datasets(true);
-    request.mutable_listing_page()->set_newest_count(newest_count);
-    std::string& first_name = *request.mutable_listing_page()->mutable_first_name();
-    std::vector<DatasetInfo> datasets;
-    do {
-      LOCKSTEP_ASSIGN_OR_RETURN(const wire::CatalogResponse response, session_->execute_request(request));
-      for (const wire::DatasetSummary& summary : response.datasets())
-        datasets.push_back(to_dataset_info(summary));
-      if (newest_count > 0) keep_greatest(datasets, newest_count, &DatasetInfo::creation_time);
-      first_name = response.next_name();
-    } while (!first_name.empty());
-    return datasets;
+    wire::ListingPage query;
+    query.set_newest_count(newest_count);
+    return collect_listing(name_prefix, query);
+  }
+
+  Result<std::vector<DatasetInfo>> list_oldest_datasets(std::string_view name_prefix, uint32_t count,
+                                                        double minimum_creation_time) override {
+    if (count == 0) return std::vector<DatasetInfo>();
+    wire::ListingPage query;
+    query.set_oldest_count(count);
+    query.set_minimum_creation_time(minimum_creation_time);
+    return collect_listing(name_prefix, query);
+  }
+
+  Result<uint64_t> sum_dataset_sizes(std::string_view name_prefix) override {
+    wire::ListingPage query;
+    query.set_sums_sizes(true);
+    uint64_t size_bytes = 0;
+    LOCKSTEP_RETURN_IF_ERROR(visit_listing(name_prefix, query, [&](const wire::CatalogResponse& response) {
+      size_bytes += response.total_size_bytes();
+    }));
+    return size_bytes;
   }
 
   Result<DatasetChanges> wait_for_dataset_changes(std::string_view name_prefix, DatasetCursor cursor,
-                                                  Duration timeout) override {
+                                                  Duration timeout, bool needs_deletions) override {
     const TimePoint start_time = Clock::now();
     while (true) {
       const Duration remaining_time =
           std::clamp(timeout - (Clock::now() - start_time), {}, kMaximumWatchDuration);
       LOCKSTEP_ASSIGN_OR_RETURN(DatasetChanges changes, poll_changes(name_prefix, cursor, remaining_time));
-      if (changes.is_full_listing || !changes.datasets.empty() || !changes.deleted_names.empty() ||
+      if (changes.is_full_listing) {
+        wire::ListingPage query;
+        query.set_page_out_count(needs_deletions ? 0 : cursor.page_out_count);
+        LOCKSTEP_ASSIGN_OR_RETURN(changes.datasets, collect_listing(name_prefix, query));
+        changes.is_full_listing = needs_deletions;
+        return changes;
+      }
+      if (!changes.datasets.empty() || !changes.deleted_names.empty() ||
           Clock::now() - start_time >= timeout) {
         return changes;
       }
@@ -201,9 +226,16 @@ class BlockingClient final : public StorageClient {
     return status.code() == ErrorCode::kNotFound ? Status() : status;
   }
 
-  Status delete_datasets(const std::vector<std::string>& names) override {
+  Status delete_datasets(const std::vector<std::string>& names,
+                         const DatasetInfo* unchanged_dataset) override {
     wire::CatalogRequest request;
     wire::DeleteDatasets& deletion = *request.mutable_delete_datasets();
+    if (unchanged_dataset != nullptr) {
+      wire::DatasetSummary& expected = *deletion.mutable_unchanged_dataset();
+      expected.set_name(unchanged_dataset->name);
+      expected.set_creation_time(unchanged_dataset->creation_time);
+      add_attributes(unchanged_dataset->attributes, *expected.mutable_attributes());
+    }
     for (const std::string& name : names) {
       const Result<wire::DatasetSummary> summary = get_summary(name);
       if (summary.status().code() == ErrorCode::kNotFound) continue;
@@ -220,11 +252,7 @@ class BlockingClient final : public StorageClient {
     wire::CreateStream& stream = *request.mutable_create_stream();
     stream.mutable_required_labels()->Add(options.required_labels.begin(), options.required_labels.end());
     stream.set_idle_timeout_seconds(to_seconds(options.idle_timeout));
-    for (const auto& [key, value] : options.attributes) {
-      wire::Attribute& attribute = *request.add_initial_attributes();
-      attribute.set_key(key);
-      attribute.set_value(value);
-    }
+    add_attributes(options.attributes, *request.mutable_initial_attributes());
     return session_->execute_request_once(std::move(request));
   }
 
@@ -257,6 +285,33 @@ class BlockingClient final : public StorageClient {
   }
 
  private:
+  Status visit_listing(std::string_view name_prefix, const wire::ListingPage& query,
+                       const std::function<void(const wire::CatalogResponse&)>& visit_response) {
+    wire::CatalogRequest request = make_dataset_request(name_prefix);
+    request.set_list_datasets(true);
+    std::string& first_name = *(*request.mutable_listing_page() = query).mutable_first_name();
+    do {
+      LOCKSTEP_ASSIGN_OR_RETURN(const wire::CatalogResponse response, session_->execute_request(request));
+      visit_response(response);
+      first_name = response.next_name();
+    } while (!first_name.empty());
+    return {};
+  }
+
+  Result<std::vector<DatasetInfo>> collect_listing(std::string_view name_prefix,
+                                                   const wire::ListingPage& query) {
+    std::vector<DatasetInfo> datasets;
+    LOCKSTEP_RETURN_IF_ERROR(visit_listing(name_prefix, query, [&](const wire::CatalogResponse& response) {
+      std::ranges::transform(response.datasets(), std::back_inserter(datasets), to_dataset_info);
+      if (query.newest_count() > 0)
+        keep_greatest(datasets, query.newest_count(), &DatasetInfo::creation_time);
+      if (query.oldest_count() > 0)
+        keep_greatest(datasets, query.oldest_count(),
+                      [](const DatasetInfo& info) { return -info.creation_time; });
+    }));
+    return datasets;
+  }
+
   Result<DatasetChanges> poll_changes(std::string_view name_prefix, DatasetCursor cursor, Duration timeout) {
     wire::CatalogRequest request = make_dataset_request(name_prefix);
     wire::WatchDatasets& watch = *request.mutable_watch_datasets();
@@ -267,12 +322,10 @@ class BlockingClient final : public StorageClient {
     DatasetChanges changes{
         .deleted_names = to_vector(response.deleted_names()),
         .is_full_listing = response.needs_listing(),
-        .next_cursor = {response.next_cursor().epoch(), response.next_cursor().change_count()}};
+        .next_cursor = {response.next_cursor().epoch(), response.next_cursor().change_count(),
+                        response.next_cursor().page_out_count()}};
     for (const wire::DatasetSummary& summary : response.datasets())
       changes.datasets.push_back(to_dataset_info(summary));
-    if (changes.is_full_listing) {
-      LOCKSTEP_ASSIGN_OR_RETURN(changes.datasets, list_datasets(name_prefix, /*newest_count=*/0));
-    }
     return changes;
   }
 

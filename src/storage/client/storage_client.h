@@ -55,10 +55,14 @@ class StorageClient {
   virtual Result<std::vector<DatasetInfo>> list_datasets(std::string_view name_prefix,
                                                          uint32_t newest_count = 0) = 0;
   virtual Result<DatasetChanges> wait_for_dataset_changes(std::string_view name_prefix, DatasetCursor cursor,
-                                                          Duration timeout) = 0;
+                                                          Duration timeout, bool needs_deletions = true) = 0;
+  virtual Result<std::vector<DatasetInfo>> list_oldest_datasets(std::string_view name_prefix, uint32_t count,
+                                                                double minimum_creation_time) = 0;
+  virtual Result<uint64_t> sum_dataset_sizes(std::string_view name_prefix) = 0;
   virtual Status set_dataset_shared(std::string_view name, std::string_view user, bool is_shared) = 0;
   virtual Status delete_dataset(std::string_view name) = 0;
-  virtual Status delete_datasets(const std::vector<std::string>& names) = 0;
+  virtual Status delete_datasets(const std::vector<std::string>& names,
+                                 const DatasetInfo* unchanged_dataset = nullptr) = 0;
 
   virtual Status create_stream(std::string_view name, const StreamOptions& options) = 0;
   virtual Result<std::unique_ptr<StreamWriter>> open_stream_writer(std::string_view name,

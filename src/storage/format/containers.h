@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cstddef>
 #include <functional>
 #include <numeric>
 #include <vector>
@@ -32,7 +33,7 @@ void keep_greatest(std::vector<Value>& values, size_t count, const Projection& g
   std::vector<size_t> indices(values.size());
   std::iota(indices.begin(), indices.end(), 0);
   std::ranges::nth_element(
-      indices, indices.begin() + static_cast<ptrdiff_t>(count), std::greater(),
+      indices, indices.begin() + static_cast<std::ptrdiff_t>(count), std::greater(),
       [&](size_t index) { return std::pair(std::invoke(get_key, values[index]), index); });
   indices.resize(count);
   std::ranges::sort(indices);

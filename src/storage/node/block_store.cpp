@@ -7,7 +7,7 @@
 namespace lockstep::storage {
 namespace {
 
-constexpr int kInventoryPageReplicaCount = 2000;
+constexpr char kOmissionFileName[] = "omitted-replicas";
 /// A scrub counts a smaller replica with this size, for the cost of opening and syncing it.
 constexpr uint64_t kMinimumScrubCostBytes = uint64_t{1} << 20;
 
@@ -29,6 +29,7 @@ Result<BlockStore> BlockStore::open(Disk& disk, const BlockStoreOptions& options
     LOCKSTEP_RETURN_IF_ERROR(key.writer_id == kTemporaryWriterId ? disk.remove_file(get_block_file_name(key))
                                                                  : store.load_replica(key));
   }
+  std::ignore = store.load_omitted_replicas();  // Without the file, the inventory has every replica.
   return store;
 }
 
@@ -323,7 +324,10 @@ void BlockStore::scrub_replicas(uint64_t budget_bytes) {
     last_scrubbed_key_ = next == entries_.end() ? BlockKey() : next->first;
     if (next == entries_.end()) return;
     auto& [key, entry] = *next;
-    if (describe_replica(key).state() != wire::REPLICA_STATE_DURABLE && !entry.needs_verification) continue;
+    // The catalog orders the verification of all but the omitted replicas.
+    if (describe_replica(key).state() != wire::REPLICA_STATE_DURABLE && !entry.needs_verification &&
+        !omitted_replicas_.contains(key))
+      continue;
     cost_bytes += std::max(entry.charged_bytes, kMinimumScrubCostBytes);
     const Result<BlockScan> scan = scan_replica(key, entry, /*counts_records=*/false);
     if (!scan.ok()) log_warning("replica scrub failed: reason={:?}", scan.status().message());
@@ -331,19 +335,43 @@ void BlockStore::scrub_replicas(uint64_t budget_bytes) {
 }
 
 std::vector<wire::WorkerStorageReport> BlockStore::make_inventory() const {
-  std::vector<wire::WorkerStorageReport> pages(1);
+  std::vector<wire::Replica> replicas;
   for (const auto& [key, entry] : entries_) {
-    if (key.writer_id == kTemporaryWriterId) continue;
-    if (pages.back().inventory().replicas_size() == kInventoryPageReplicaCount) {
-      pages.back().mutable_inventory()->set_has_more(true);
-      pages.emplace_back();
-    }
-    *pages.back().mutable_inventory()->add_replicas() = describe_replica(key);
+    if (key.writer_id != kTemporaryWriterId && !omitted_replicas_.contains(key))
+      replicas.push_back(describe_replica(key));
   }
-  pages.back().mutable_inventory()->set_incarnation(options_.incarnation);
-  pages.back().mutable_inventory()->set_disk_id(options_.disk_id);
+  std::vector<wire::WorkerStorageReport> pages = omitted_replicas_.make_inventory(replicas, get_identity());
   *pages.back().mutable_disk_usage() = measure_disk_usage();
   return pages;
+}
+
+wire::Inventory BlockStore::get_identity() const {
+  wire::Inventory identity;
+  identity.set_incarnation(options_.incarnation);
+  identity.set_disk_id(options_.disk_id);
+  return identity;
+}
+
+std::vector<wire::WorkerStorageReport> BlockStore::execute_omission_command(
+    const wire::OmissionCommand& command) {
+  return omitted_replicas_.execute_command(command, get_identity(),
+                                           std::bind_front(&BlockStore::describe_replica, this));
+}
+
+Status BlockStore::load_omitted_replicas() {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto file, disk_->open_file(kOmissionFileName, OpenMode::kRead));
+  LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t size_bytes, file->get_size_bytes());
+  std::string content(size_bytes, '\0');
+  LOCKSTEP_RETURN_IF_ERROR(file->read_range(0, std::as_writable_bytes(std::span(content))));
+  omitted_replicas_ = OmittedReplicas::parse_file(content);
+  return {};
+}
+
+Status BlockStore::store_omitted_replicas() {
+  const std::optional<std::string> content = omitted_replicas_.take_file_content();
+  if (!content) return {};
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto file, disk_->open_file(kOmissionFileName, OpenMode::kCreate));
+  return file->write_range(0, to_bytes(*content));
 }
 
 void BlockStore::set_charge(Entry& entry, uint64_t size_bytes) {
@@ -364,7 +392,11 @@ wire::Replica BlockStore::describe_replica(BlockKey key) const {
 }
 
 void BlockStore::report_replica(BlockKey key) {
-  if (key.writer_id != kTemporaryWriterId) *report_.add_replicas() = describe_replica(key);
+  if (key.writer_id == kTemporaryWriterId) return;
+  wire::Replica replica = describe_replica(key);
+  // The catalog needs a pass over its pages to identify an omitted replica, so it learns only of damage.
+  if (replica.state() != wire::REPLICA_STATE_DURABLE || !omitted_replicas_.contains(key))
+    *report_.add_replicas() = std::move(replica);
 }
 
 }  // namespace lockstep::storage

@@ -7,6 +7,7 @@
 #include "proto/storage_control.pb.h"
 #include "proto/storage_transfer.pb.h"
 #include "storage/format/content_hasher.h"
+#include "storage/format/omitted_replicas.h"
 #include "storage/node/replica_files.h"
 
 namespace lockstep::storage {
@@ -58,6 +59,9 @@ class BlockStore {
   /// The result stays valid when the store is moved.
   ReplicaFiles& get_files() { return *files_; }
   std::vector<wire::WorkerStorageReport> make_inventory() const;
+  std::vector<wire::WorkerStorageReport> execute_omission_command(const wire::OmissionCommand& command);
+  /// Writes the file of omitted replicas if they have changed. It needs no sync.
+  Status store_omitted_replicas();
   /// Returns the changed replicas and the answers to probes and fences since the previous call.
   wire::WorkerStorageReport take_report() { return std::exchange(report_, {}); }
 
@@ -85,6 +89,8 @@ class BlockStore {
       : disk_(&disk), files_(std::make_unique<ReplicaFiles>(disk)), options_(options) {}
 
   Status load_replica(BlockKey key);
+  Status load_omitted_replicas();
+  wire::Inventory get_identity() const;
   Status check_append(const wire::Append& request, ByteSpan payload, const BlockPrefix& written);
   wire::DiskUsage measure_disk_usage() const;
   Status check_space(uint64_t size_bytes) const;
@@ -104,6 +110,7 @@ class BlockStore {
   std::unique_ptr<ReplicaFiles> files_;
   BlockStoreOptions options_;
   std::map<BlockKey, Entry> entries_;
+  OmittedReplicas omitted_replicas_;
   uint64_t used_bytes_ = 0;
   /// Volatile, because a restart changes the incarnation and so fences every segment.
   std::unordered_set<uint64_t> fenced_writer_ids_;

@@ -42,7 +42,10 @@ StorageNode::StorageNode(EventLoop& loop, const StorageServiceOptions& options, 
     });
   });
   scrub_timer_.start_periodic(kScrubInterval, [this] {
-    disk_thread_.submit_work([](BlockStore& blocks) { blocks.scrub_replicas(kScrubBudgetBytes); });
+    disk_thread_.submit_work([](BlockStore& blocks) {
+      blocks.scrub_replicas(kScrubBudgetBytes);
+      std::ignore = blocks.store_omitted_replicas();
+    });
   });
 }
 
@@ -67,6 +70,14 @@ void StorageNode::handle_command(const proto::StorageCommand& envelope) {
   if (command.resets_verification())
     disk_thread_.submit_work([](BlockStore& store) { store.reset_verification(); });
   for (const proto::BlockId& id : command.deletions()) disk_thread_.submit_deletion(to_block_key(id));
+  for (const wire::OmissionCommand& omission : command.omissions()) {
+    const auto reports = std::make_shared<std::vector<wire::WorkerStorageReport>>();
+    disk_thread_.submit_work(
+        [reports, omission](BlockStore& store) { *reports = store.execute_omission_command(omission); },
+        [this, reports] {
+          for (const wire::WorkerStorageReport& report : *reports) send_report(report);
+        });
+  }
   // Each command is a task of its own, so that appends interleave with a long list.
   for (const proto::BlockId& id : command.probes()) {
     disk_thread_.expedite_deletion(to_block_key(id));

@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kStartPhaseDuration = 3s;
 constexpr Duration kFaultPhaseDuration = 20s;
+constexpr Duration kFirstPageOutDelay = 12s;
 constexpr Duration kCompletionTimeout = 240s;
 constexpr Duration kConvergenceTimeout = 120s;
 
@@ -19,6 +20,7 @@ ClusterShape draw_cluster_shape(Kernel& kernel, const ScenarioOptions& options) 
   shape.slot_counts.resize(is_large ? (kernel.draw_boolean(0.05) ? 100 : 13) : kernel.draw_integer(4, 6));
   for (uint32_t& slot_count : shape.slot_counts) slot_count = is_large ? 1 : kernel.draw_integer(1, 3);
   if (options.has_storage_faults) shape.stream_replication_factor = kernel.draw_integer(2, 3);
+  shape.pages_out_datasets = kernel.draw_boolean(0.25);
   return shape;
 }
 
@@ -36,6 +38,7 @@ class Scenario {
     }
     wait_until_resolved([this] { return find_unfinished_job(); }, kCompletionTimeout);
     wait_until_resolved([this] { return find_leak_or_missing_replica(); }, kConvergenceTimeout);
+    if (cluster_.world.shape.pages_out_datasets) run_paging_phase();
     for (JobWorkload& job : jobs_) job.repeat_final_reads();
     check_job_count();
     wait_until_resolved([this] { return find_unfinished_job(); }, kCompletionTimeout);
@@ -46,7 +49,25 @@ class Scenario {
     const std::string name = fmt::format("workload-{}", jobs_.size());
     const auto generate_job = kernel_.draw_boolean(0.4) ? generate_stream_job : generate_batch_job;
     SimulatedClient& client = kernel_.draw_element(clients_);
-    jobs_.emplace_back(cluster_.world, client, generate_job(cluster_.world, name));
+    proto::JobSpec spec = generate_job(cluster_.world, name);
+    for (proto::Stage& stage : *spec.mutable_stages()) {
+      if (stage.is_output() && cluster_.world.shape.pages_out_datasets)
+        stage.set_saved_name(fmt::format("{}/{}", name, stage.name()));
+    }
+    jobs_.emplace_back(cluster_.world, client, std::move(spec));
+  }
+
+  /// The saved outputs are paged out, and reads page some of them in again, while faults occur.
+  void run_paging_phase() {
+    kernel_.run_for(kFirstPageOutDelay);
+    paging_faults_.emplace(cluster_, clients_[0], jobs_, kFaultPhaseDuration, options_.has_storage_faults);
+    for (size_t index = 0; index < job_count_; ++index) {
+      kernel_.schedule_action(kernel_.draw_duration(1ms, kFaultPhaseDuration), [this] {
+        jobs_[kernel_.draw_integer(0, job_count_ - 1)].repeat_final_reads();
+      });
+    }
+    wait_until_resolved([this] { return find_unfinished_job(); }, kCompletionTimeout);
+    wait_until_resolved([this] { return find_leak_or_missing_replica(); }, kConvergenceTimeout);
   }
 
   /// `find_problem` returns a description, or an empty string once there is no problem.
@@ -56,7 +77,8 @@ class Scenario {
   }
 
   std::string find_unfinished_job() const {
-    if (!faults_->has_finished()) return "faults are active";
+    if (!faults_->has_finished() || (paging_faults_ && !paging_faults_->has_finished()))
+      return "faults are active";
     const auto job = std::ranges::find_if_not(jobs_, &JobWorkload::is_finished);
     return job == jobs_.end() ? "" : job->describe_progress();
   }
@@ -98,6 +120,7 @@ class Scenario {
   std::array<SimulatedClient, 2> clients_{{{cluster_.world, "first"}, {cluster_.world, "second"}}};
   std::deque<JobWorkload> jobs_;
   std::optional<FaultInjector> faults_;
+  std::optional<FaultInjector> paging_faults_;
 };
 
 }  // namespace

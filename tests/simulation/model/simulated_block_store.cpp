@@ -70,13 +70,34 @@ void SimulatedBlockStore::reset_verification() {
 void SimulatedBlockStore::send_inventory() {
   if (!disk_status_.ok()) report_disk_status();
   run_on_disk(lifetime_, [this] {
-    wire::WorkerStorageReport report;
-    wire::Inventory& inventory = *report.mutable_inventory();
-    inventory.set_incarnation(incarnation_);
-    inventory.set_disk_id(disk_.disk_id);
-    for (const auto& [key, replica] : disk_.replicas) *inventory.add_replicas() = describe_replica(key);
-    send_report_(report);
+    std::vector<wire::Replica> replicas;
+    for (const auto& [key, replica] : disk_.replicas) {
+      if (!omitted_replicas_.contains(key)) replicas.push_back(describe_replica(key));
+    }
+    std::ranges::for_each(omitted_replicas_.make_inventory(replicas, get_identity()), send_report_);
   });
+}
+
+wire::Inventory SimulatedBlockStore::get_identity() const {
+  wire::Inventory identity;
+  identity.set_incarnation(incarnation_);
+  identity.set_disk_id(disk_.disk_id);
+  return identity;
+}
+
+void SimulatedBlockStore::execute_omission_command(const wire::OmissionCommand& command) {
+  Kernel& kernel = world_.kernel;
+  if (!command.omitted_datasets().empty()) kernel.count_branch("replicas omitted");
+  if (command.continues_inventory()) kernel.count_branch("inventory omitted replicas");
+  if (!command.revealed_ids().empty())
+    kernel.count_branch(command.continues_inventory() ? "page-in replayed" : "page-in revealed replicas");
+  for (const wire::WorkerStorageReport& report : omitted_replicas_.execute_command(
+           command, get_identity(), std::bind_front(&SimulatedBlockStore::describe_replica, this))) {
+    if (!report.incomplete_dataset_names().empty()) kernel.count_branch("paged-out replica missing");
+    send_report_(report);
+  }
+  if (kernel.draw_boolean(0.5))
+    disk_.omission_file = omitted_replicas_.take_file_content().value_or(disk_.omission_file);
 }
 
 void SimulatedBlockStore::handle_command(const wire::WorkerStorageCommand& command) {
@@ -87,6 +108,7 @@ void SimulatedBlockStore::execute_command(const wire::WorkerStorageCommand& comm
   Kernel& kernel = world_.kernel;
   if (command.resets_verification()) reset_verification();
   for (const proto::BlockId& id : command.deletions()) delete_replica(to_block_key(id));
+  for (const wire::OmissionCommand& omission : command.omissions()) execute_omission_command(omission);
   wire::WorkerStorageReport report;
   for (const proto::BlockId& id : command.probes())
     *report.add_probed_replicas() = describe_replica(to_block_key(id));
@@ -183,7 +205,8 @@ wire::Replica SimulatedBlockStore::describe_replica(BlockKey key) const {
 void SimulatedBlockStore::report_replica(BlockKey key) {
   wire::WorkerStorageReport report;
   *report.add_replicas() = describe_replica(key);
-  send_report_(report);
+  if (report.replicas(0).state() != wire::REPLICA_STATE_DURABLE || !omitted_replicas_.contains(key))
+    send_report_(report);
 }
 
 void SimulatedBlockStore::copy_block(const wire::CopyBlock& command) {

@@ -4,6 +4,7 @@
 #include "proto/storage_control.pb.h"
 #include "proto/worker.pb.h"
 #include "simulation/model/world.h"
+#include "storage/format/omitted_replicas.h"
 
 namespace lockstep::simulation {
 
@@ -24,6 +25,7 @@ struct Disk {
   uint64_t disk_id = 0;
   std::map<storage::BlockKey, Replica> replicas;
   proto::WritePosition write_position;
+  std::string omission_file;
 
   void drop_unsynced_writes();
 };
@@ -66,6 +68,8 @@ class SimulatedBlockStore {
 
  private:
   void execute_command(const storage::wire::WorkerStorageCommand& command);
+  void execute_omission_command(const storage::wire::OmissionCommand& command);
+  storage::wire::Inventory get_identity() const;
   void reset_verification();
   void report_disk_status();
   bool accepts_writer(const storage::wire::SegmentReplica& target, uint64_t stream_writer_id) const;
@@ -81,6 +85,7 @@ class SimulatedBlockStore {
   ReportSender send_report_;
   uint64_t incarnation_;
   std::set<uint64_t> fenced_stream_writers_;
+  storage::OmittedReplicas omitted_replicas_ = storage::OmittedReplicas::parse_file(disk_.omission_file);
   DiskFault fault_ = DiskFault::kNone;
   TimePoint fault_end_time_;
   Status disk_status_;

@@ -87,6 +87,9 @@ void SimulatedCoordinator::load_core(const MetadataSnapshot& snapshot) {
                                    .unix_time_seconds = kernel.get_seconds(),
                                    .replication_factor = world_.shape.replication_factor,
                                    .stream_replication_factor = world_.shape.stream_replication_factor,
+                                   .resident_dataset_count = world_.shape.pages_out_datasets ? 0 : UINT32_MAX,
+                                   .resident_dataset_duration = {},
+                                   .compaction_bytes_per_second = 0,  // The simulated stores cannot merge.
                                    .timeouts = world_.shape.timeouts,
                                    .get_confirmation_age = get_confirmation_age};
   // The server loads on another thread, so this is not a step.

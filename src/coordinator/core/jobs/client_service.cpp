@@ -31,6 +31,28 @@ std::vector<proto::BlockId*> list_uploaded_blocks(proto::JobSpec& spec) {
   return ids;
 }
 
+std::vector<std::string> list_dataset_names(const proto::JobSpec& spec) {
+  std::vector<std::string> names;
+  for (const proto::Stage& stage : spec.stages()) {
+    if (!stage.saved_name().empty()) names.push_back(stage.saved_name());
+    for (const proto::StageInput& input : stage.inputs()) {
+      if (input.has_stream_name()) names.push_back(input.stream_name());
+      if (input.has_dataset_name()) names.push_back(input.dataset_name());
+    }
+  }
+  return names;
+}
+
+std::vector<std::string> list_saved_names(const JobArchive& archive, const proto::GetOutput& request) {
+  const JobArchive::EndedJob* job = archive.find_job({request.job_id()});
+  if (job == nullptr) return {};
+  for (const proto::EndedJobRecord::Output& output : job->record.outputs()) {
+    if (output.stage_index() == request.stage_index() && output.has_saved_name())
+      return {output.saved_name()};
+  }
+  return {};
+}
+
 }  // namespace
 
 Status ClientService::load_token_key(const RecordSnapshot& snapshot) {
@@ -95,7 +117,11 @@ Status ClientService::dispatch_request(Caller caller, const proto::ClientRequest
   proto::ClientResponse response;
   switch (request.request_case()) {
     case proto::ClientRequest::kSubmitJob:
-      return submit_job(caller, session, request.submit_job());
+      execute_when_resident(caller, list_dataset_names(request.submit_job().spec()),
+                            [this, caller, submission = request.submit_job()](const Session& current) {
+                              return submit_job(caller, current, submission);
+                            });
+      return {};
     case proto::ClientRequest::kCancelJob:
       return cancel_job(caller, session, {request.cancel_job().job_id()});
     case proto::ClientRequest::kDeleteJobOutput:
@@ -108,7 +134,11 @@ Status ClientService::dispatch_request(Caller caller, const proto::ClientRequest
       context_.writer.call_when_durable([this, caller] { send_response(caller, {}); });
       return {};
     case proto::ClientRequest::kGetOutput:
-      return get_output(caller, session, request.get_output());
+      execute_when_resident(caller, list_saved_names(jobs_.get_archive(), request.get_output()),
+                            [this, caller, output = request.get_output()](const Session& current) {
+                              return get_output(caller, current, output);
+                            });
+      return {};
     case proto::ClientRequest::kGetLogs:
       LOCKSTEP_RETURN_IF_ERROR(jobs_.check_access(session.principal, {request.get_logs().job_id()}));
       return wait_for_job(caller, session, request);
@@ -149,6 +179,17 @@ Status ClientService::dispatch_request(Caller caller, const proto::ClientRequest
   }
   send_response(caller, std::move(response));
   return {};
+}
+
+void ClientService::execute_when_resident(Caller caller, std::vector<std::string> dataset_names,
+                                          std::function<Status(const Session&)> execute_request) {
+  context_.catalog->page_in_datasets(std::move(dataset_names),
+                                     [this, caller, execute = std::move(execute_request)](Status status) {
+                                       const auto session = sessions_.find(caller.connection_id);
+                                       if (session == sessions_.end()) return;
+                                       if (status.ok()) status = execute(session->second);
+                                       if (!status.ok()) send_error(caller, status);
+                                     });
 }
 
 Status ClientService::submit_job(Caller caller, const Session& session, const proto::SubmitJob& request) {

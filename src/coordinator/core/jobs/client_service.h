@@ -47,6 +47,9 @@ class ClientService {
   /// Each of these sends the response, now or later, unless it returns an error.
   Status open_session(Caller caller, const PeerIdentity& identity, const proto::OpenSession& request);
   Status dispatch_request(Caller caller, const proto::ClientRequest& request);
+  /// Drops the request if its connection closes before the datasets are paged in.
+  void execute_when_resident(Caller caller, std::vector<std::string> dataset_names,
+                             std::function<Status(const Session&)> execute_request);
   Status submit_job(Caller caller, const Session& session, const proto::SubmitJob& request);
   Status cancel_job(Caller caller, const Session& session, JobId job_id);
   Status delete_job_output(Caller caller, const Session& session, JobId job_id);
