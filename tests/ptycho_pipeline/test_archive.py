@@ -96,3 +96,31 @@ def test_stop_waits_for_the_archive_and_retention_keeps_a_scan_that_it_lacks_fra
 def test_refuses_an_unsafe_definition(shared_cluster, tmp_path, line, expected_error):
     (path := tmp_path / "pipeline.toml").write_text(f'name = "a"\ndetector = "tcp://127.0.0.1:1"\n{line}\n')
     assert expected_error in shared_cluster.run("pipeline", "start", path, check=False).stderr
+
+
+def test_late_frames_that_arrive_during_a_retention_pass_reach_the_archive(
+    start_detector, start_pipeline, archive_directory, tmp_path
+):
+    scan_count = 40
+    detector = start_detector()
+    pipeline = start_pipeline(detector=detector.address, archive_directory="archive", solver="none")
+    for number in range(1, scan_count + 1):
+        detector.send_series(number, range(1, 3))
+    wait_for_archive_files(pipeline, scan_count)
+    archive_directory.rename(tmp_path / "unmounted")
+    with pipeline.definition_path.open("a") as file:
+        file.write("retention_bytes = 1\n")
+    update = pipeline.cluster.start_command("pipeline", "update", pipeline.definition_path)
+    first_name = f"{pipeline.name}/1-test"
+    wait_until(lambda: not pipeline.cluster.run_json("data", "list", first_name)["datasets"], 60, None, 0.005)
+    detector.send_frames(scan_count, range(3, 5))
+    detector.send_end(scan_count)
+    assert update.wait() == 0
+    wait_until(lambda: [scan["archive_file"] for scan in pipeline.get_status()["scans"]] == [""])
+    (tmp_path / "unmounted").rename(archive_directory)
+
+    def has_late_frame(path):
+        with h5py.File(path) as file:
+            return file["entry_1/data_1/data"][3:5].any()
+
+    wait_until(lambda: any(map(has_late_frame, archive_directory.glob(f"*/{scan_count}-test*.nxs"))))

@@ -223,6 +223,8 @@ struct DescribedScan {
 struct ArchiverRecord {
   std::string directory;
   std::string warning;  ///< About one scan whose archive job has failed or makes no progress.
+  uint64_t page_out_count =
+      0;  ///< Of a DatasetCursor. The finished scans that are unchanged since are archived.
 
   friend bool operator==(const ArchiverRecord&, const ArchiverRecord&) = default;
 };

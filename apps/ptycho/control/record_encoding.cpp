@@ -59,7 +59,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     retry_count, selected_result_file, result, previous_scan_order, previous_frame_count,
     has_outdated_geometry, has_lost_options, has_pending_positions, acquisitions, blocked_reason)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ArchiveStatus, stem, version, file, omission, error)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ArchiverRecord, directory, warning)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ArchiverRecord, directory, warning, page_out_count)
 
 namespace {
 

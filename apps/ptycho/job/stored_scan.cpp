@@ -162,7 +162,8 @@ Status StoredScan::seal_streams() const {
   return ignore_not_found(client_->seal_stream(get_description_name()));
 }
 
-Status StoredScan::delete_datasets(std::span<const std::string> additional_names) const {
+Status StoredScan::delete_datasets(std::span<const std::string> additional_names,
+                                   const DatasetInfo* unchanged_stream) const {
   const Result<DatasetInfo> stream = client_->get_dataset(name_);
   LOCKSTEP_RETURN_IF_ERROR(ignore_not_found(stream.status()));
   // Only a pipeline adds further datasets to a scan, so any others below this name are the user's.
@@ -173,10 +174,10 @@ Status StoredScan::delete_datasets(std::span<const std::string> additional_names
   for (const std::string& name : additional_names) versions.emplace_back().name = name;
   // The latest version has the data of these.
   for (; versions.size() > kMaximumVersionDatasetCount; versions.pop_back())
-    LOCKSTEP_RETURN_IF_ERROR(client_->delete_datasets({versions.back().name}));
+    LOCKSTEP_RETURN_IF_ERROR(client_->delete_datasets({versions.back().name}, unchanged_stream));
   std::vector<std::string> names{name_, get_description_name(), get_probe_name(), get_result_name()};
   for (const DatasetInfo& dataset : versions) names.push_back(dataset.name);
-  return client_->delete_datasets(names);
+  return client_->delete_datasets(names, unchanged_stream);
 }
 
 Result<std::string> resolve_scan_name(Client& client, const std::string& name) {

@@ -54,7 +54,8 @@ class StoredScan {
   /// Seals the frames and the description.
   Status seal_streams() const;
   /// Also deletes the later versions and `additional_names`. After an error, the scan is intact.
-  Status delete_datasets(std::span<const std::string> additional_names = {}) const;
+  Status delete_datasets(std::span<const std::string> additional_names = {},
+                         const DatasetInfo* unchanged_stream = nullptr) const;
 
  private:
   std::string get_version_prefix() const { return name_ + "/version-"; }

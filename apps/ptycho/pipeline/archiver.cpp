@@ -13,15 +13,21 @@ constexpr size_t kMaximumJobCount = 4;
 constexpr Duration kProgressTimeout = 30s;
 constexpr Duration kFirstRetryDelay = 1s;
 constexpr uint32_t kMaximumDoublingCount = 8;
+/// Limits the writes of the record. The next archiver examines the scans of up to this many page-outs again.
+constexpr uint64_t kSavedPageOutInterval = 16;
 
 }  // namespace
 
 Status Archiver::read_changes() {
+  if (!cursor_) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const PipelineState state, PipelineStore(client_, options_.name).read_state());
+    cursor_ = {.page_out_count = state.archiver.page_out_count};
+  }
   LOCKSTEP_ASSIGN_OR_RETURN(const DatasetChanges changes,
-                            client_.wait_for_dataset_changes(options_.name + "/", cursor_, kWatchTimeout));
+                            client_.wait_for_dataset_updates(options_.name + "/", *cursor_, kWatchTimeout));
   LOCKSTEP_ASSIGN_OR_RETURN(std::vector<ScanStatus> scans,
                             convert_to_scan_statuses(client_, options_.name, changes.datasets));
-  cursor_ = changes.next_cursor;
+  const uint64_t page_out_count = std::exchange(*cursor_, changes.next_cursor).page_out_count;
   for (const std::string& name : changes.deleted_names) pending_scans_.erase(name);
   for (ScanStatus& scan : scans) {
     const auto entry = pending_scans_.find(scan.name);
@@ -29,7 +35,9 @@ Status Archiver::read_changes() {
     if (entry != pending_scans_.end() && (!is_pending || entry->second.status.version != scan.version ||
                                           entry->second.status.creation_time != scan.creation_time))
       pending_scans_.erase(entry);
-    if (is_pending) pending_scans_[scan.name].status = scan;
+    if (!is_pending) continue;
+    pending_scans_.try_emplace(scan.name, PendingScan{.page_out_count = page_out_count})
+        .first->second.status = scan;
   }
   return {};
 }
@@ -76,11 +84,13 @@ Status Archiver::check_job(PendingScan& scan) {
 }
 
 Status Archiver::publish_record() {
-  ArchiverRecord record{options_.archive_directory};
+  ArchiverRecord record{.directory = options_.archive_directory, .page_out_count = cursor_->page_out_count};
   for (const auto& [name, scan] : pending_scans_) {
+    record.page_out_count = std::min(record.page_out_count, scan.page_out_count);
     if (record.warning.empty() && !scan.problem.empty())
       record.warning = fmt::format("{} is not archived: {}", name, scan.problem);
   }
+  record.page_out_count -= record.page_out_count % kSavedPageOutInterval;
   if (published_record_ == record) return {};
   LOCKSTEP_RETURN_IF_ERROR(PipelineStore(client_, options_.name).save_archiver_record(record));
   published_record_ = std::move(record);

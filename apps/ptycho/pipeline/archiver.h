@@ -25,6 +25,7 @@ class Archiver {
     uint64_t completed_count = 0;
     TimePoint progress_time;
     std::string problem;
+    uint64_t page_out_count = 0;  ///< Of the cursor that preceded its first report.
   };
 
   Status read_changes();
@@ -35,7 +36,7 @@ class Archiver {
 
   Client& client_;
   const PipelineOptions& options_;
-  DatasetCursor cursor_;
+  std::optional<DatasetCursor> cursor_;
   std::map<std::string, PendingScan> pending_scans_;
   std::optional<ArchiverRecord> published_record_;
 };

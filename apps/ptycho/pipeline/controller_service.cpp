@@ -18,7 +18,7 @@ constexpr Duration kWatchTimeout = std::chrono::milliseconds(200);
 constexpr Duration kSaveRetryDelay = std::chrono::seconds(5);
 constexpr Duration kMaximumRetentionInterval = std::chrono::hours(1);
 constexpr Duration kSizeRetentionInterval = std::chrono::seconds(2);
-/// A pass lists all scans, so it takes at most a tenth of the time.
+/// A pass lists all old scans that must stay, so it takes at most a tenth of the time.
 constexpr int kRetentionIdleFactor = 10;
 
 /// A relative path names a file that was uploaded with the job.

@@ -75,8 +75,16 @@ Status OptionsHistory::delete_unused_options() const {
   for (const OptionsPeriod& period : state.controller.options_periods)
     std::erase(job_ids, period.job_id.value);
   if (job_ids.empty()) return {};
-  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<ScanStatus> scans, list_scans(client_, options_.name));
+  constexpr uint32_t kListedDatasetCount = 10'000;
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto datasets,
+                            client_.list_oldest_datasets(options_.name + "/", kListedDatasetCount));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto scans, convert_to_scan_statuses(client_, options_.name, datasets));
   for (const ScanStatus& scan : scans) std::erase(job_ids, scan.options_job_id.value);
+  if (datasets.size() == kListedDatasetCount) {
+    // The scans that are not listed may use the options of any job since that of the oldest scan.
+    const uint64_t first_job_id = scans.empty() ? 0 : scans.front().options_job_id.value;
+    std::erase_if(job_ids, [&](uint64_t job_id) { return job_id >= first_job_id; });
+  }
   for (const uint64_t job_id : job_ids) LOCKSTEP_RETURN_IF_ERROR(records_.delete_record(job_id));
   return {};
 }
