@@ -177,7 +177,7 @@ TEST(FrameExchangeTest, GivesEveryFrameIntactToEachOfItsHolders) {
     EXPECT_EQ(std::ranges::count(share.frames, true, &ReceivedFrame::is_own), own_count);
     const std::scoped_lock lock(mutex);
     groups.assign(share.groups.begin(), share.groups.end());
-    for (const auto& [item_id, is_own, frame, arrival_index] : share.frames) {
+    for (const auto& [item_id, is_own, frame, slot] : share.frames) {
       std::vector<NonzeroPixel> pixels;
       LOCKSTEP_RETURN_IF_ERROR(decode_nonzero_pixels(frame, pixels));
       EXPECT_EQ(pixels.at(255).intensity, frame.frame_index + 1);

@@ -3,8 +3,8 @@
 #include <mutex>
 #include <random>
 #include <set>
-#include <thread>
 
+#include "ptycho/solver/screening/frame_inspector.h"
 #include "ptycho_solver/support/standalone_gang.h"
 #include "support/status_matchers.h"
 #include "thread_gang/thread_gang.h"
@@ -12,7 +12,6 @@
 namespace lockstep::ptycho {
 namespace {
 
-using namespace std::chrono_literals;
 using Frame = std::vector<float>;
 
 constexpr FrameShape kShape{32, 32};
@@ -102,11 +101,6 @@ class ScanLoaderTest : public testing::Test {
     EXPECT_EQ(holdings.scan.duplicate_count, 1);
   }
 
-  /// Lets the nodes decode frames before the input ends.
-  void delay_batches() {
-    stage_.on_batch_awaited = [](uint64_t) { std::this_thread::sleep_for(20ms); };
-  }
-
   std::map<uint64_t, Frame> frames_;
   StandaloneStage stage_;
 };
@@ -115,13 +109,7 @@ TEST_F(ScanLoaderTest, GivesEachHolderTheScreenedFramesOfACompleteInput) {
   expect_screened_frames(load_on_nodes({2, 1, 3, 1}));
 }
 
-TEST_F(ScanLoaderTest, ExcludesPixelsOfFramesThatWereDecodedBeforeTheEnd) {
-  delay_batches();
-  expect_screened_frames(load_on_nodes({2, 1, 3, 1}));
-}
-
 TEST_F(ScanLoaderTest, DecodesCountsAgainIfAnotherFrameHasFractions) {
-  delay_batches();
   frames_[kSide * kSide - 2][500] += 0.5;
   const Holdings holdings = load_on_nodes({2, 1, 3, 1});
   EXPECT_EQ(holdings.scan.pixel_type, PixelType::kFloat32);
@@ -139,6 +127,45 @@ TEST_F(ScanLoaderTest, DividesTheFramesAgainAfterAnEarlyEnd) {
   const Holdings holdings = load_on_nodes({1, 1, 1, 1});
   expect_screened_frames(holdings);
   EXPECT_THAT(holdings.own_counts, testing::Each(testing::AnyOf(99, 100)));
+}
+
+TEST_F(ScanLoaderTest, MeasuresTheSameWithAndWithoutADigest) {
+  TypicalFrame typical{kShape, frames_.size(), frames_[0]};
+  typical.intensities[kHotPixel] = kInvalidIntensity;
+  const FrameInspector inspector(typical);
+  frames_[1][kHotPixel] = frames_[kSpikeFrame][kHotPixel] = kInvalidIntensity;
+  frames_[1][528] = kInvalidIntensity;
+  for (const uint64_t index : {uint64_t{1}, uint64_t{2}, kSpikeFrame}) {
+    std::string record;
+    encode_frame_record(index, {}, kShape, frames_[index], record);
+    OwnedInputRecord frame{.view = parse_input_record(to_bytes(record)).value()};
+    const ScreenedFrame expected = inspector.inspect_frame(frame).value();
+    std::vector<NonzeroPixel> pixels;
+    ASSERT_OK(decode_nonzero_pixels(frame.view, pixels));
+    frame.digest = make_frame_digest(kShape, pixels);
+    // The first frame must not need its record.
+    if (index == 1) frame.view.payload = {};
+    const auto get_fields = [](const ScreenedFrame& screened) {
+      const FrameMeasurement& values = screened.measurement;
+      return std::tuple(values.total, values.valid_total, values.signal, values.background_variance,
+                        values.pair_excess, values.saturated_fraction, values.is_flat,
+                        screened.spikes.size());
+    };
+    EXPECT_EQ(get_fields(inspector.inspect_frame(frame).value()), get_fields(expected)) << "frame " << index;
+    EXPECT_EQ(expected.spikes.empty(), index == 1);
+  }
+}
+
+TEST(InputRecordTest, IncompressibleFramesStayWithinTheBound) {
+  std::mt19937 random(1);
+  for (const FrameShape shape : {FrameShape{1, 1}, {3, 7}, {200, 300}}) {
+    Frame frame(shape.pixel_count());
+    for (float& intensity : frame)
+      intensity = std::bit_cast<float>(static_cast<uint32_t>(random() >> 2 | 0x02020202));
+    std::string record;
+    encode_frame_record(0, {}, shape, frame, record);
+    EXPECT_LE(record.size(), get_maximum_record_size_bytes(shape));
+  }
 }
 
 TEST(RankInputBuilderTest, RefusesTwoDifferentFramesWithOneIndex) {

@@ -32,6 +32,9 @@ void encode_frame_record(uint64_t frame_index, Position position, FrameShape sha
 void encode_frame_record(uint64_t frame_index, Position position, FrameShape shape,
                          std::span<const float> intensities, std::string& record);
 
+/// Bounds the results of encode_frame_record. Their bitmaps add less than a byte to a pixel's four.
+inline size_t get_maximum_record_size_bytes(FrameShape shape) { return 5 * shape.pixel_count() + 1024; }
+
 /// Replaces the position in a result of encode_frame_record.
 void set_frame_record_position(Position position, std::string& record);
 

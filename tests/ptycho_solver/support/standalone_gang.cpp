@@ -133,7 +133,6 @@ class StandaloneGang final : public Gang {
   }
 
   Result<std::optional<InputBatch>> wait_for_batch(size_t, uint64_t batch_index) override {
-    if (stage_.on_batch_awaited) stage_.on_batch_awaited(batch_index);
     if (batch_index >= input_.batches.size()) return std::nullopt;
     InputBatch batch;
     for (const std::vector<ByteSpan>& partition : input_.batches[batch_index]) {

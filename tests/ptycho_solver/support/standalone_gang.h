@@ -28,7 +28,6 @@ struct StandaloneStage {
   /// Each node's first rank calls it in every round, with the arguments of Gang::report_work.
   std::function<void(uint32_t node_index, double frame_count, Duration busy_duration)> on_work_reported;
   std::function<void(const Progress&)> on_progress_reported;
-  std::function<void(uint64_t batch_index)> on_batch_awaited;
   bool has_late_positions = false;          ///< Whether the plan lacks the positions.
   std::vector<Position> missing_positions;  ///< Of planned frames that follow the last one, and never arrive.
 };

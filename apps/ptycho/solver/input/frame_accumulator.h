@@ -1,4 +1,4 @@
-// The work on a node's own frames that needs nothing of the other frames.
+// The work on a node's frames that needs nothing of the other frames.
 #pragma once
 
 #include <condition_variable>
@@ -11,38 +11,62 @@
 
 namespace lockstep::ptycho {
 
-/// Adds frames to the sums of the typical frame and decodes them, in a thread of its own.
+/// Sums, digests and decodes frames in threads of its own. They sleep while it has no backlog.
 class FrameAccumulator {
  public:
-  struct Progress {
-    size_t frame_count = 0;  ///< This many of the first frames are in the sums.
-    /// Set if all those frames are decoded to this type, each in the slot of its order.
-    std::optional<PixelType> pixel_type;
-  };
+  /// `pixels` is zeroed, and either empty or large enough for all frames as floats.
+  FrameAccumulator(FrameShape shape, MutableByteSpan pixels, size_t thread_count);
 
-  /// `pixels` is zeroed, and either empty or large enough for all frames as floats. Both arguments must
-  /// outlive the accumulator.
-  FrameAccumulator(FrameShape shape, PixelSums& sums, MutableByteSpan pixels);
+  /// Each frame takes the next slot of `pixels`. Its bytes must stay valid until `finish` returns.
+  void add_own_frame(const InputRecord& frame) { add_frame(frame, own_); }
+  /// The frame is only decoded, and only while no own frame waits.
+  void add_borrowed_frame(const InputRecord& frame) { add_frame(frame, borrowed_); }
+  /// Waits for the own frames. Adds them to `sums`, and gives their digests to `frames`, which lists them in
+  /// the same order.
+  Status finish(std::span<OwnedInputRecord> frames, PixelSums& sums);
 
-  /// The bytes of `frame` must stay valid until `stop` returns.
-  void add_frame(const InputRecord& frame);
-  /// Waits only for the frame in progress.
-  Result<Progress> stop();
+  // These follow `finish`.
+
+  /// Unset if there is no frame or no slot, or if frames of both types have been added.
+  std::optional<PixelType> get_pixel_type() const { return pixel_type_; }
+  /// The borrowed frames from this slot on are not decoded.
+  size_t get_first_pending_slot() const;
 
  private:
-  void process_frames(const std::stop_token& stop_token);
-  Status process_frame(const InputRecord& frame);
+  struct Item {
+    InputRecord frame;
+    size_t slot = 0;
+    std::optional<PixelType> pixel_type;
+    Result<FrameDigest> digest = FrameDigest();
+  };
+  struct Queue {
+    std::deque<Item> items;
+    size_t started_count = 0;
 
-  PixelSums& sums_;
-  MutableByteSpan pixels_;
-  std::vector<uint32_t> pixel_order_;
-  Progress progress_;
-  Status status_;
+    size_t get_backlog() const { return items.size() - started_count; }
+  };
+
+  void add_frame(const InputRecord& frame, Queue& queue);
+  void process_items(const std::stop_token& stop_token);
+  /// `sums` is null for a borrowed frame.
+  Result<FrameDigest> process_item(const Item& item, std::vector<NonzeroPixel>& pixels,
+                                   PixelSums* sums) const;
+
+  const FrameShape shape_;
+  const MutableByteSpan pixels_;
+  const size_t thread_count_;
+  const std::vector<uint32_t> pixel_order_;
+  std::optional<PixelType> pixel_type_;
 
   std::mutex mutex_;
-  std::condition_variable_any frame_added_;
-  std::deque<InputRecord> pending_frames_;
-  std::jthread thread_;
+  std::condition_variable_any item_added_;
+  std::condition_variable item_finished_;
+  Queue own_;
+  Queue borrowed_;
+  size_t running_count_ = 0;
+  bool is_finishing_ = false;
+  std::deque<PixelSums> thread_sums_;
+  std::vector<std::jthread> threads_;
 };
 
 }  // namespace lockstep::ptycho

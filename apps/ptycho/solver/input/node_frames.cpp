@@ -51,12 +51,11 @@ Result<NodeFrames> make_node_frames(Communicator& communicator, const ScanSummar
   frames.group_buffer = share.group_buffer;
   const size_t held_count = share.frames.size();
   const bool keeps_slots = share.decoded.pixel_type == scan.pixel_type;
-  const size_t decoded_count = keeps_slots ? share.decoded.frame_count : 0;
   HeldRecords held{.buffer = share.buffer};
   held.pixel_order = make_frame_kernel(frames.kernel_kind, scan.frame_shape, 1)->make_pixel_order();
-  for (size_t next_slot = decoded_count; const ReceivedFrame& frame : share.frames) {
+  for (const ReceivedFrame& frame : share.frames) {
     held.records.push_back(frame.view);
-    held.slots.push_back(frame.arrival_index < decoded_count ? frame.arrival_index : next_slot++);
+    held.slots.push_back(keeps_slots ? frame.slot : held.slots.size());
   }
 
   NodeArrayAllocator allocator;
@@ -72,12 +71,14 @@ Result<NodeFrames> make_node_frames(Communicator& communicator, const ScanSummar
 
   for (size_t index = communicator.local_rank(); index < held_count;
        index += communicator.local_rank_count()) {
-    const auto& [item_id, is_own, frame, arrival_index] = share.frames[index];
-    if (is_own && arrival_index >= decoded_count) {
+    const auto& [item_id, is_own, frame, slot] = share.frames[index];
+    if (is_own && !keeps_slots) {
       LOCKSTEP_RETURN_IF_ERROR(
           decode_frame(frame, frames.held_records->pixel_order, scan.pixel_type, frames.get_pixels(index)));
     }
-    if (is_own) exclude_pixels(frames, *frames.held_records, index);
+    if (!is_own && keeps_slots && slot < share.decoded.first_pending_slot)
+      frames.held_records->is_decoded[index - frames.positions.size()] = true;
+    if (frames.is_decoded(index)) exclude_pixels(frames, *frames.held_records, index);
     frames.get_held_positions()[index] = {frame.position.row - scan.origin.row,
                                           frame.position.column - scan.origin.column};
     frames.frame_indices[index] = frame.frame_index;

@@ -11,7 +11,7 @@
 
 namespace lockstep::ptycho {
 
-/// The compressed form of a node's held frames. Most borrowed frames are never computed there, so each is
+/// The compressed form of a node's held frames. A borrowed frame that was not decoded during the scan is
 /// decoded at its first use.
 struct HeldRecords {
   std::vector<InputRecord> records;  ///< Into `buffer`.

@@ -1,6 +1,7 @@
 #include "ptycho/solver/input/node_input.h"
 
 #include <set>
+#include <unordered_set>
 
 #include "ptycho/solver/node_cores.h"
 #include "ptycho/solver/node_memory.h"
@@ -8,38 +9,71 @@
 namespace lockstep::ptycho {
 namespace {
 
-bool is_holder(std::span<const uint32_t> holders, uint32_t node_index) {
-  return std::ranges::count(holders, node_index) > 0;
+/// The node's memory for its planned frames. It has room for the largest ones, but only the pages that are
+/// written are committed.
+struct HeldArrays {
+  struct Header {
+    size_t record_count;
+    size_t size_bytes;
+    size_t first_pending_slot;
+    std::optional<PixelType> pixel_type;
+  };
+
+  Header* header = nullptr;
+  std::span<size_t> record_sizes;
+  MutableByteSpan bytes;
+};
+
+/// Collective over the node. Sets the buffers of `input`.
+Result<HeldArrays> allocate_held_arrays(Communicator& communicator, const ShareLayout& layout,
+                                        NodeInput& input) {
+  size_t frame_count = 0;
+  for (const WorkGroup& group : layout.groups)
+    frame_count += std::ranges::count(group.get_holders(), communicator.node_index()) * group.item_count;
+  HeldArrays arrays;
+  NodeArrayAllocator allocator;
+  allocator.add_value(arrays.header);
+  allocator.add_array(arrays.record_sizes, frame_count);
+  allocator.add_array(arrays.bytes, frame_count * get_maximum_record_size_bytes(layout.frame_shape));
+  LOCKSTEP_ASSIGN_OR_RETURN(input.record_buffer, allocator.allocate_arrays(communicator));
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      input.decoded.buffer,
+      communicator.allocate_node_buffer(frame_count * layout.frame_shape.pixel_count() * sizeof(float)));
+  return arrays;
 }
 
-/// The first rank's records.
+/// Runs on a node's first rank.
 class BatchCollector {
  public:
-  BatchCollector(Gang& gang, const ShareLayout& layout, PixelSums& sums, MutableByteSpan pixels)
+  BatchCollector(Gang& gang, const ShareLayout& layout, const HeldArrays& held, NodeInput& input)
       : gang_(gang),
         layout_(layout),
+        held_(held),
+        input_(input),
         node_index_(gang.communicator().node_index()),
-        accumulator_(layout.frame_shape, sums, pixels) {
+        accumulator_(layout.frame_shape, input.decoded.buffer.bytes(), input.thread_count) {
     for (uint64_t index = 0; index < layout.frames.size(); ++index) {
-      if (is_holder(layout.get_holders(index), node_index_))
-        held_partitions_.insert(layout.frames[index].partition_index);
+      if (layout.is_held(index, node_index_)) held_partitions_.insert(layout.frames[index].partition_index);
     }
   }
 
-  Result<FrameAccumulator::Progress> read_batches() {
+  Status read_batches() {
     for (uint64_t batch_index = 0;; ++batch_index) {
       LOCKSTEP_ASSIGN_OR_RETURN(const auto batch, gang_.wait_for_batch(kFrameInputIndex, batch_index));
-      if (!batch) return accumulator_.stop();
+      if (!batch) break;
       const std::vector<uint32_t> partition_indices = select_partitions(batch->partition_sizes);
       if (partition_indices.empty()) continue;
       const TimelineSpan span(gang_.communicator(), "read_frames");
       LOCKSTEP_RETURN_IF_ERROR(gang_.open_batch_partitions(kFrameInputIndex, batch_index, partition_indices)
                                    ->visit_records([this](ByteSpan record) { return add_record(record); }));
     }
+    const TimelineSpan span(gang_.communicator(), "accumulate_frames");
+    input_.rank_input = own_.take_input();
+    LOCKSTEP_RETURN_IF_ERROR(accumulator_.finish(input_.rank_input.frames, input_.sums));
+    held_.header->pixel_type = accumulator_.get_pixel_type();
+    held_.header->first_pending_slot = accumulator_.get_first_pending_slot();
+    return {};
   }
-
-  RankInput take_own_input() { return own_.take_input(); }
-  RankInput take_borrowed_input() { return borrowed_.take_input(); }
 
  private:
   std::vector<uint32_t> select_partitions(std::span<const PartitionSize> sizes) const {
@@ -54,119 +88,72 @@ class BatchCollector {
     return indices;
   }
 
-  Status add_record(ByteSpan record) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const InputRecord view, parse_input_record(record));
-    if (view.is_frame() && view.shape != layout_.frame_shape) {
+  Status check_frame(const InputRecord& frame) const {
+    if (frame.shape != layout_.frame_shape) {
       return make_error(ErrorCode::kInvalidArgument,
-                        "the frames' shapes vary: frame {} is {} x {}, not {} x {}", view.frame_index,
-                        view.shape.height, view.shape.width, layout_.frame_shape.height,
+                        "the frames' shapes vary: frame {} is {} x {}, not {} x {}", frame.frame_index,
+                        frame.shape.height, frame.shape.width, layout_.frame_shape.height,
                         layout_.frame_shape.width);
     }
-    if (view.is_frame() && layout_.is_planned()) {
-      const std::span<const uint32_t> holders = layout_.get_holders(view.frame_index);
-      if (holders.empty())
-        return make_error(ErrorCode::kInvalidArgument, "frame {} has no planned position", view.frame_index);
-      if (holders[0] != node_index_)
-        return is_holder(holders, node_index_) ? borrowed_.add_record(record).status() : Status();
+    if (!layout_.is_planned() || !layout_.get_holders(frame.frame_index).empty()) return {};
+    return make_error(ErrorCode::kInvalidArgument, "frame {} has no planned position", frame.frame_index);
+  }
+
+  Status add_record(ByteSpan record) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const InputRecord view, parse_input_record(record));
+    if (!view.is_frame()) return own_.add_record(record).status();
+    LOCKSTEP_RETURN_IF_ERROR(check_frame(view));
+    if (layout_.is_planned() && layout_.get_holders(view.frame_index)[0] != node_index_) {
+      // The frame's owner compares its copies.
+      if (layout_.is_held(view.frame_index, node_index_) && borrowed_indices_.insert(view.frame_index).second)
+        accumulator_.add_borrowed_frame(parse_input_record(hold_record(record)).value());
+      return {};
     }
-    LOCKSTEP_ASSIGN_OR_RETURN(const bool is_new_frame, own_.add_record(record));
-    if (is_new_frame) accumulator_.add_frame(own_.get_input().frames.back().view);
+    LOCKSTEP_ASSIGN_OR_RETURN(const bool is_new, own_.add_record(record));
+    if (!is_new) return {};
+    accumulator_.add_own_frame(own_.get_input().frames.back().view);
+    if (layout_.is_planned()) hold_record(record);
     return {};
+  }
+
+  /// Returns the copy.
+  ByteSpan hold_record(ByteSpan record) const {
+    const MutableByteSpan free_bytes = held_.bytes.subspan(held_.header->size_bytes);
+    LOCKSTEP_CHECK(record.size() <= free_bytes.size());
+    std::ranges::copy(record, free_bytes.begin());
+    held_.record_sizes[held_.header->record_count++] = record.size();
+    held_.header->size_bytes += record.size();
+    return free_bytes.first(record.size());
   }
 
   Gang& gang_;
   const ShareLayout& layout_;
+  const HeldArrays& held_;
+  NodeInput& input_;
   const uint32_t node_index_;
   std::set<uint32_t> held_partitions_;
+  std::unordered_set<uint64_t> borrowed_indices_;
   RankInputBuilder own_;
-  RankInputBuilder borrowed_;
   FrameAccumulator accumulator_;  ///< Refers to `own_`.
 };
-
-/// What the first rank tells the others.
-struct InputHeader {
-  size_t own_count = 0;
-  size_t held_count = 0;
-  size_t size_bytes = 0;
-  FrameAccumulator::Progress progress;
-};
-
-size_t count_held_frames(const ShareLayout& layout, uint32_t node_index) {
-  size_t count = 0;
-  for (const WorkGroup& group : layout.groups)
-    count += is_holder(group.get_holders(), node_index) ? group.item_count : 0;
-  return count;
-}
-
-/// Runs on the first rank. Returns the held frames, and leaves the other records in `input`.
-Result<std::vector<OwnedInputRecord>> collect_frames(Gang& gang, const ShareLayout& layout, NodeInput& input,
-                                                     InputHeader& header) {
-  BatchCollector collector(gang, layout, input.sums, input.decoded.buffer.bytes());
-  LOCKSTEP_ASSIGN_OR_RETURN(header.progress, collector.read_batches());
-  input.rank_input = collector.take_own_input();
-  std::vector<OwnedInputRecord> frames = std::exchange(input.rank_input.frames, {});
-  header.own_count = frames.size();
-  RankInput borrowed = collector.take_borrowed_input();
-  std::ranges::move(borrowed.frames, std::back_inserter(frames));
-  header.held_count = frames.size();
-  for (const OwnedInputRecord& frame : frames) header.size_bytes += frame.bytes.size();
-  return frames;
-}
-
-/// Collective over the node. Copies the first rank's `frames` to `input.records`.
-Status share_records(Communicator& communicator, const InputHeader& header,
-                     std::vector<OwnedInputRecord> frames, NodeInput& input) {
-  const TimelineSpan span(communicator, "share_records");
-  std::span<size_t> offsets;
-  MutableByteSpan bytes;
-  NodeArrayAllocator allocator;
-  allocator.add_array(offsets, header.held_count + 1);
-  allocator.add_array(bytes, header.size_bytes);
-  LOCKSTEP_ASSIGN_OR_RETURN(input.record_buffer, allocator.allocate_arrays(communicator));
-  for (size_t index = 0; index < frames.size(); ++index) {
-    std::ranges::copy(frames[index].bytes, &bytes[offsets[index]]);
-    offsets[index + 1] = offsets[index] + frames[index].bytes.size();
-  }
-  LOCKSTEP_RETURN_IF_ERROR(communicator.node_barrier());
-  for (size_t index = 0; index < header.held_count; ++index)
-    input.records.emplace_back(bytes.subspan(offsets[index], offsets[index + 1] - offsets[index]));
-  return {};
-}
 
 }  // namespace
 
 Result<NodeInput> read_node_input(Gang& gang, const ShareLayout& layout) {
   Communicator& communicator = gang.communicator();
-  NodeInput input{.sums = PixelSums(layout.frame_shape)};
   LOCKSTEP_ASSIGN_OR_RETURN(const size_t core_count, compute_node_core_count(communicator));
-  // Only the pages that a frame is decoded to are committed.
-  LOCKSTEP_ASSIGN_OR_RETURN(input.decoded.buffer, communicator.allocate_node_buffer(
-                                                      count_held_frames(layout, communicator.node_index()) *
-                                                      layout.frame_shape.pixel_count() * sizeof(float)));
-  LOCKSTEP_ASSIGN_OR_RETURN(const SharedBuffer header_buffer,
-                            communicator.allocate_node_buffer(sizeof(InputHeader)));
-  InputHeader& header = header_buffer.as_span<InputHeader>().front();
-  std::vector<OwnedInputRecord> frames;
-  if (communicator.local_rank() == 0) {
-    LOCKSTEP_ASSIGN_OR_RETURN(frames, collect_frames(gang, layout, input, header));
-  }
+  NodeInput input{.sums = PixelSums(layout.frame_shape),
+                  .thread_count = std::min<size_t>(core_count, communicator.local_rank_count())};
+  LOCKSTEP_ASSIGN_OR_RETURN(const HeldArrays held, allocate_held_arrays(communicator, layout, input));
+  if (communicator.local_rank() == 0)
+    LOCKSTEP_RETURN_IF_ERROR(BatchCollector(gang, layout, held, input).read_batches());
   // Unlike a collective, this wait has no timeout that a long scan could exceed.
   LOCKSTEP_RETURN_IF_ERROR(gang.wait_for_slots());
   LOCKSTEP_RETURN_IF_ERROR(communicator.node_barrier());
-  LOCKSTEP_RETURN_IF_ERROR(share_records(communicator, header, std::move(frames), input));
-  input.decoded.pixel_type = header.progress.pixel_type;
-  input.decoded.frame_count = header.progress.frame_count;
-
-  // Screening has a fixed cost for each rank with frames, so one rank for each core takes part.
-  const size_t part_count = std::min<size_t>(core_count, communicator.local_rank_count());
-  if (communicator.local_rank() >= part_count) return input;
-  RankInputBuilder part;
-  for (size_t index = communicator.local_rank(); index < header.own_count; index += part_count) {
-    LOCKSTEP_RETURN_IF_ERROR(part.add_record(input.records[index]).status());
-    if (index >= header.progress.frame_count)
-      LOCKSTEP_RETURN_IF_ERROR(input.sums.add_frame(part.get_input().frames.back().view));
-  }
-  input.rank_input.frames = part.take_input().frames;
+  for (size_t offset = 0; const size_t size_bytes : held.record_sizes.first(held.header->record_count))
+    input.records.emplace_back(held.bytes.subspan(std::exchange(offset, offset + size_bytes), size_bytes));
+  input.decoded.pixel_type = held.header->pixel_type;
+  input.decoded.first_pending_slot = held.header->first_pending_slot;
   return input;
 }
 

@@ -9,14 +9,15 @@
 namespace lockstep::ptycho {
 
 struct NodeInput {
-  /// This rank's part of the node's own frames. The first rank also has the node's other records.
+  // Only the first rank has these: the node's own frames with their sums, and its other records.
   RankInput rank_input;
-  PixelSums sums;  ///< Those of the node's ranks together contain each of its own frames.
+  PixelSums sums;
+  size_t thread_count = 1;  ///< The node's cores.
 
-  /// The own and then the borrowed frames, in the order of their arrival. Equal on the ranks of the node.
-  std::vector<ByteSpan> records;
+  // Equal on the ranks of the node, and empty unless the layout is planned.
+  std::vector<ByteSpan> records;  ///< Of the held frames, by their slot in `decoded`.
   SharedBuffer record_buffer;
-  DecodedFrames decoded;  ///< The first of `records`.
+  DecodedFrames decoded;
 };
 
 /// Collective over the node, and returns when the input is sealed and the gang has its slots. The first rank

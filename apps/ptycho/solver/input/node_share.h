@@ -13,14 +13,14 @@ struct ReceivedFrame {
   uint32_t item_id = 0;  ///< In NodeShare::groups.
   bool is_own = false;
   InputRecord view;
-  uint32_t arrival_index = 0;  ///< Its slot in NodeShare::decoded, if it is below that frame count.
+  uint32_t slot = 0;  ///< In NodeShare::decoded, if that has a pixel type.
 };
 
-/// The own frames that were decoded before the scan's pixel type and its excluded pixels were known.
+/// The frames that were decoded before the scan's pixel type and its excluded pixels were known.
 struct DecodedFrames {
   std::optional<PixelType> pixel_type;  ///< Unset without any.
-  size_t frame_count = 0;
-  SharedBuffer buffer;  ///< Has further zeroed slots for all other held frames.
+  size_t first_pending_slot = 0;        ///< The borrowed frames from this slot on are still zeros.
+  SharedBuffer buffer;
 };
 
 /// Equal on the ranks of a node.

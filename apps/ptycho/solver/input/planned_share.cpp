@@ -100,13 +100,13 @@ Result<NodeShare> PendingScreeningTable::make_share(const NodeInput& input, cons
   visit_set_bits(defective_pixel_bits_,
                  [&](size_t index) { share.excluded_pixels.defective_indices.push_back(index); });
   LOCKSTEP_ASSIGN_OR_RETURN(share.excluded_pixels.outliers, gather_outliers());
-  for (uint32_t index = 0; index < input.records.size(); ++index) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const InputRecord view, parse_input_record(input.records[index]));
+  for (uint32_t slot = 0; slot < input.records.size(); ++slot) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const InputRecord view, parse_input_record(input.records[slot]));
     if (!get_bit(used_frame_bits_, view.frame_index)) continue;
     share.frames.push_back(
         {.is_own = layout_->get_holders(view.frame_index)[0] == communicator_->node_index(),
          .view = view,
-         .arrival_index = index});
+         .slot = slot});
   }
   std::ranges::sort(share.frames, {}, [](const ReceivedFrame& frame) { return frame.view.frame_index; });
   number_items(*layout_, used_frame_bits_, share);

@@ -5,13 +5,15 @@
 
 #include "ptycho/records/input_records.h"
 #include "ptycho/records/output_records.h"
+#include "ptycho/solver/screening/frame_digest.h"
 
 namespace lockstep::ptycho {
 
 struct OwnedInputRecord {
   std::vector<std::byte> bytes;
-  InputRecord view;      ///< Into `bytes`. It stays valid when the record is moved.
-  double intensity = 0;  ///< The sum of the valid pixels, which screen_input sets.
+  InputRecord view;                   ///< Into `bytes`. It stays valid when the record is moved.
+  double intensity = 0;               ///< The sum of the valid pixels, which screen_input sets.
+  std::optional<FrameDigest> digest;  ///< Saves screen_input the decoding.
 };
 
 struct RankInput {

@@ -2,6 +2,7 @@
 
 #include "ptycho/solver/input/frame_exchange.h"
 #include "ptycho/solver/input/planned_share.h"
+#include "ptycho/solver/input/round_links.h"
 #include "ptycho/solver/model/fit_diagnosis.h"
 #include "ptycho/solver/node_output.h"
 #include "ptycho/solver/screening/input_screening.h"
@@ -54,8 +55,9 @@ bool is_balanced(const ShareLayout& layout, const ScanSummary& scan) {
 Result<NodeFrames> finish_frames(Gang& gang, const ShareLayout& layout, NodeInput input, bool shares_frames) {
   Communicator& communicator = gang.communicator();
   LOCKSTEP_ASSIGN_OR_RETURN(const SolverParameters parameters, decode_solver_parameters(gang.parameters()));
-  LOCKSTEP_ASSIGN_OR_RETURN(const ExcludedPixels pixels,
-                            screen_input(communicator, parameters.screening, input.sums, input.rank_input));
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const ExcludedPixels pixels,
+      screen_input(communicator, parameters.screening, input.sums, input.thread_count, input.rank_input));
   std::optional<PendingScreeningTable> table;
   if (layout.is_planned()) {
     LOCKSTEP_ASSIGN_OR_RETURN(
@@ -91,6 +93,7 @@ Result<LoadedScan> load_scan(Gang& gang, const ScanPlan& plan, bool shares_frame
   if (!layout.is_probe_deferred) {
     LOCKSTEP_ASSIGN_OR_RETURN(loaded.given, load_given_probe(gang, layout.frame_shape));
   }
+  if (shares_frames) LOCKSTEP_RETURN_IF_ERROR(open_round_links(gang.communicator(), layout));
   LOCKSTEP_ASSIGN_OR_RETURN(NodeInput input, read_node_input(gang, layout));
   if (layout.is_probe_deferred) {
     LOCKSTEP_ASSIGN_OR_RETURN(loaded.given, load_given_probe(gang, layout.frame_shape));

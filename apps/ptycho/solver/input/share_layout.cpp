@@ -53,7 +53,9 @@ uint32_t assign_planned_frames(const ScanPlan& plan, std::span<const NodeCapacit
   for (size_t index = 0, cell_index = 0; index < plan.positions.size(); ++index) {
     const Position position = plan.positions[index];
     if (!std::isnan(position.row))
-      layout.frames[index] = {holders.group_indices[cell_index++], plan.grid.get_partition_index(position)};
+      layout.frames[index] = {holders.group_indices[cell_index++], plan.grid.get_partition_index(position),
+                              static_cast<float>(position.row - top.row),
+                              static_cast<float>(position.column - left.column)};
   }
   return holders.groups.size();
 }

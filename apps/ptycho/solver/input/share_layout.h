@@ -13,6 +13,8 @@ struct PlannedFrame {
 
   uint32_t group_index = kNoGroup;  ///< kNoGroup for a frame without a position.
   uint32_t partition_index = 0;
+  float row = 0;  ///< Relative to the least planned position, like `column`.
+  float column = 0;
 };
 
 /// Equal on all ranks.
@@ -24,6 +26,9 @@ struct ShareLayout {
   std::span<PlannedFrame> frames;  ///< By frame index.
   SharedBuffer buffer;
 
+  bool is_held(uint64_t frame_index, uint32_t node_index) const {
+    return std::ranges::count(get_holders(frame_index), node_index) > 0;
+  }
   bool is_planned() const { return !groups.empty(); }
   /// Returns nothing for a frame that is not planned.
   std::span<const uint32_t> get_holders(uint64_t frame_index) const {

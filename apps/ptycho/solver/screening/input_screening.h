@@ -18,6 +18,6 @@ Result<ExcludedPixels> screen_input(Communicator& communicator, ScreeningOptions
                                     RankInput& input);
 /// The same if the frames have been summed, as for compute_typical_frame. Without any, it does nothing.
 Result<ExcludedPixels> screen_input(Communicator& communicator, ScreeningOptions options,
-                                    const PixelSums& sums, RankInput& input);
+                                    const PixelSums& sums, size_t thread_count, RankInput& input);
 
 }  // namespace lockstep::ptycho

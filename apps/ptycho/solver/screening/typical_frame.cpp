@@ -87,18 +87,28 @@ std::vector<uint32_t> find_zeroed_gaps(const IntensityImage& image) {
 
 }  // namespace
 
-Status PixelSums::add_frame(const InputRecord& frame) {
-  LOCKSTEP_RETURN_IF_ERROR(decode_nonzero_pixels(frame, frame_pixels_));
+void PixelSums::add_frame(InputRecordKind kind, std::span<const NonzeroPixel> pixels) {
   pixels_.resize(shape_.pixel_count());
   gain_votes_.resize(kGainExponentCount);
   ++frame_count_;
-  if (frame.kind != InputRecordKind::kCountFrame) ++gain_votes_[find_gain_exponent(frame_pixels_)];
-  for (const auto [index, intensity] : frame_pixels_) {
+  if (kind != InputRecordKind::kCountFrame) ++gain_votes_[find_gain_exponent(pixels)];
+  for (const auto [index, intensity] : pixels) {
     pixels_[index].level_sum += convert_to_level(gain_ * intensity);
     pixels_[index].invalid_count += intensity < 0;
     pixels_[index].flag_count += is_possible_flag(intensity);
   }
-  return {};
+}
+
+void PixelSums::add_sums(const PixelSums& other) {
+  if (other.frame_count_ == 0) return;
+  pixels_.resize(shape_.pixel_count());
+  gain_votes_.resize(kGainExponentCount);
+  frame_count_ += other.frame_count_;
+  std::ranges::transform(gain_votes_, other.gain_votes_, gain_votes_.begin(), std::plus());
+  std::ranges::transform(pixels_, other.pixels_, pixels_.begin(), [](Pixel left, Pixel right) {
+    return Pixel{left.level_sum + right.level_sum, left.invalid_count + right.invalid_count,
+                 left.flag_count + right.flag_count};
+  });
 }
 
 Result<TypicalFrame> PixelSums::reduce_frames(Communicator& communicator, bool needs_pixels) const {
@@ -143,7 +153,11 @@ Result<TypicalFrame> compute_typical_frame(Communicator& communicator, const Pix
   LOCKSTEP_ASSIGN_OR_RETURN(TypicalFrame typical, sums.reduce_frames(communicator, needs_pixels));
   if (typical.gain == 1) return typical;
   PixelSums amplified(sums.get_shape(), typical.gain);
-  for (const OwnedInputRecord& frame : frames) LOCKSTEP_RETURN_IF_ERROR(amplified.add_frame(frame.view));
+  std::vector<NonzeroPixel> pixels;
+  for (const OwnedInputRecord& frame : frames) {
+    LOCKSTEP_RETURN_IF_ERROR(decode_nonzero_pixels(frame.view, pixels));
+    amplified.add_frame(frame.view.kind, pixels);
+  }
   return amplified.reduce_frames(communicator, needs_pixels);
 }
 
@@ -181,34 +195,6 @@ bool has_diffraction_pattern(const TypicalFrame& typical) {
   // The correlation coefficient of independent pixels has a standard deviation of 1 / sqrt(count).
   return (count * product_sum - sum * sum) * std::sqrt(count) >
          kSignificance * (count * square_sum - sum * sum);
-}
-
-std::vector<bool> find_beam_area(const TypicalFrame& typical) {
-  // Single pixels would include the background's photon noise in the area.
-  constexpr uint32_t kCellSide = 4;
-  const auto [height, width] = typical.shape;
-  const uint32_t cells_per_row = width / kCellSide + 1;
-  const auto visit_valid_pixels = [&](auto visit) {
-    for (uint32_t row = 0, index = 0; row < typical.shape.height; ++row) {
-      for (uint32_t column = 0; column < typical.shape.width; ++column, ++index) {
-        if (typical.intensities[index] >= 0)
-          visit(index, row / kCellSide * cells_per_row + column / kCellSide);
-      }
-    }
-  };
-  std::vector<double> sums(size_t{height / kCellSide + 1} * cells_per_row);
-  std::vector<double> counts(sums.size());
-  visit_valid_pixels([&](uint32_t index, uint32_t cell) {
-    sums[cell] += typical.intensities[index];
-    ++counts[cell];
-  });
-  const double total = std::accumulate(sums.begin(), sums.end(), 0.0);
-  const double valid_count = std::accumulate(counts.begin(), counts.end(), 0.0);
-  std::vector<bool> is_in_beam(typical.intensities.size());
-  visit_valid_pixels([&](uint32_t index, uint32_t cell) {
-    is_in_beam[index] = sums[cell] * valid_count > total * counts[cell];
-  });
-  return is_in_beam;
 }
 
 }  // namespace lockstep::ptycho

@@ -29,8 +29,9 @@ class PixelSums {
   explicit PixelSums(FrameShape shape, float gain = 1) : shape_(shape), gain_(gain) {}
 
   FrameShape get_shape() const { return shape_; }
-  /// `frame` has this shape.
-  Status add_frame(const InputRecord& frame);
+  /// `pixels` are those of a frame with this shape.
+  void add_frame(InputRecordKind kind, std::span<const NonzeroPixel> pixels);
+  void add_sums(const PixelSums& other);
   /// Collective. Returns the typical frame of all ranks' sums, with the gain that their frames call for. It
   /// has pixels only with `needs_pixels`.
   Result<TypicalFrame> reduce_frames(Communicator& communicator, bool needs_pixels) const;
@@ -48,7 +49,6 @@ class PixelSums {
   uint32_t frame_count_ = 0;
   std::vector<Pixel> pixels_;         ///< Empty without a frame.
   std::vector<uint32_t> gain_votes_;  ///< The frames that call for each binary exponent of the gain.
-  std::vector<NonzeroPixel> frame_pixels_;
 };
 
 /// Collective. The `sums` of all ranks together contain the `frames` of all ranks. Each node's first rank and
@@ -62,8 +62,5 @@ std::vector<uint32_t> find_defective_pixels(const TypicalFrame& typical);
 
 /// Returns whether adjacent pixels are correlated, which they are not in a uniform background.
 bool has_diffraction_pattern(const TypicalFrame& typical);
-
-/// Returns for each pixel whether its surroundings are brighter than the mean of the frame.
-std::vector<bool> find_beam_area(const TypicalFrame& typical);
 
 }  // namespace lockstep::ptycho
