@@ -195,6 +195,11 @@ class StandaloneGang final : public Gang {
     return RetainedBuffer(bytes, to_bytes(*bytes));
   }
 
+  Status report_defective_node(std::optional<uint32_t> node_index, std::string_view reason) override {
+    return make_error(ErrorCode::kDefectiveNode, "node {}: {}",
+                      node_index ? std::to_string(*node_index) : "unknown", reason);
+  }
+
   Status publish_preview(std::string_view, uint32_t height, uint32_t width,
                          std::span<const uint8_t> pixels) override {
     LOCKSTEP_CHECK(pixels.size() == size_t{height} * width);

@@ -35,6 +35,14 @@ void FrameProcessor::begin_pass(const PassOptions& options) {
 
 float FrameProcessor::process_frame(size_t frame_index, std::span<int32_t> object_sums,
                                     std::span<SumBlock> probe_sums) {
+  FrameOutputs outputs{.probe_sums = probe_sums.data()};
+  const Rectangle area = get_frame_area(state_->get_position(frame_index), state_->frames.scan.frame_shape);
+  if (options_.computes_object_gradient) outputs.object_sums = state_->region.get_view(object_sums, area);
+  if (options_.refines_positions) outputs.next_correction = &state_->next_corrections[frame_index];
+  return process_frame(frame_index, outputs);
+}
+
+float FrameProcessor::process_frame(size_t frame_index, const FrameOutputs& outputs) {
   const NodeFrames& frames = state_->frames;
   const Position position = state_->get_position(frame_index);
   const Rectangle area = get_frame_area(position, frames.scan.frame_shape);
@@ -47,17 +55,15 @@ float FrameProcessor::process_frame(size_t frame_index, std::span<int32_t> objec
                          .beam_rows = beam_rows_.data()};
   const Position fraction{position.row - area.row, position.column - area.column};
   const bool is_held_out = state_->is_held_out(frame_index);
-  if (options_.computes_object_gradient && !is_held_out)
-    operands.object_sums = state_->region.get_view(object_sums, area);
-  if (options_.computes_probe_gradient && !is_held_out) operands.probe_sums = probe_sums.data();
+  if (options_.computes_object_gradient && !is_held_out) operands.object_sums = outputs.object_sums;
+  if (options_.computes_probe_gradient && !is_held_out) operands.probe_sums = outputs.probe_sums;
   if (options_.fits_exposures) operands.total_intensity = get_total_intensity(frame_index);
   operands.exposure = &exposure_;
   float error = 0;
   if (options_.refines_positions) {
     Position term;
     error = interpolating_kernel_->accumulate_gradients(fraction, operands, &term);
-    state_->next_corrections[frame_index] =
-        compute_next_correction(*state_, frame_index, term, options_.avoids_wrapping);
+    *outputs.next_correction = compute_next_correction(*state_, frame_index, term, options_.avoids_wrapping);
   } else if (fraction == Position{}) {
     error = kernel_->accumulate_gradients(operands);
   } else if (options_.shifts_probe) {

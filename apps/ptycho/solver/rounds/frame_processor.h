@@ -24,6 +24,13 @@ struct PassOptions {
 /// Returns the options of `round`, which may sum new weights of the object.
 PassOptions make_pass_options(const UpdateRule& rule, uint32_t round, bool computes_weights);
 
+/// Where a frame's results go. Only those that the pass computes are accessed.
+struct FrameOutputs {
+  PlanarView<int32_t> object_sums;  ///< At the frame's top-left corner.
+  SumBlock* probe_sums = nullptr;
+  Position* next_correction = nullptr;
+};
+
 /// Not thread-safe: each rank has its own.
 class FrameProcessor {
  public:
@@ -36,6 +43,8 @@ class FrameProcessor {
   /// Adds the frame's terms to `object_sums` and `probe_sums`, and returns its error. Without the probe's
   /// gradient it does not access `probe_sums`, which may be in an allreduce.
   float process_frame(size_t frame_index, std::span<int32_t> object_sums, std::span<SumBlock> probe_sums);
+  float process_frame(size_t frame_index, const FrameOutputs& outputs);
+  const PassOptions& get_options() const { return options_; }
   /// Of the latest frame, as in FrameOperands.
   float get_exposure() const { return exposure_; }
 

@@ -51,6 +51,7 @@ Result<NodeState> allocate_node_state(Communicator& communicator, const SolverPa
   state.has_shared_groups =
       std::ranges::any_of(input.groups, [](const WorkGroup& group) { return group.holder_count > 1; });
   state.has_dense_sums = state.is_dense() || communicator.node_count() == 1;
+  state.checks_sums = communicator.node_count() > 1 && !input.groups.empty();
   const ScanSummary& scan = state.frames.scan;
   const size_t padded_pixel_count = state.get_probe_layout().get_block_count() * kBlockSize;
   const size_t block_count = model.mode_count * state.get_probe_layout().get_block_count();

@@ -63,6 +63,7 @@ struct NodeState {
   bool has_shared_groups = false;  ///< Whether any frame of the scan has several holders.
   /// Whether the object's sums are dense sums, as they also are on a single node.
   bool has_dense_sums = false;
+  bool checks_sums = false;             ///< Whether there are sums between nodes, outside a trial.
   std::vector<uint32_t> joining_nodes;  ///< As in KnownLayout.
   ObjectRegion region;
   ScanModel model;

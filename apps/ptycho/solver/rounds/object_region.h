@@ -21,6 +21,10 @@ inline Rectangle convert_to_planar(const Rectangle& area) {
   return {2 * area.row, area.column, 2 * area.row_count, area.column_count};
 }
 
+inline Rectangle convert_from_planar(const Rectangle& area) {
+  return {area.row / 2, area.column, area.row_count / 2, area.column_count};
+}
+
 /// Rectangles are in object pixels. A patch is a run of tiles in one row of tiles, clipped to the object.
 struct ObjectRegion {
   ObjectTiling tiling;

@@ -22,7 +22,7 @@ class ProbeSums {
     size_t report_count = 0;  ///< `node_count` if the nodes share frames.
 
     size_t get_value_count() const {
-      return block_count * kBlockValueCount + kDigitCount + 2 * node_count +
+      return block_count * kBlockValueCount + kHeaderValueCount + 2 * node_count +
              kReportValueCount * report_count + pixel_count;
     }
   };
@@ -49,6 +49,9 @@ class ProbeSums {
   void set_error(int64_t quantized_error) const { write_digits(quantized_error, get_error_digits()); }
   int64_t get_error() const { return read_digits(get_error_digits()); }
 
+  /// For seal_values.
+  int32_t& get_checksum() const { return values_[shape_.block_count * kBlockValueCount + kDigitCount]; }
+
   void set_maximum_object_weight(size_t node_index, float weight) const;
   /// Over all nodes.
   float get_maximum_object_weight() const;
@@ -58,6 +61,8 @@ class ProbeSums {
 
  private:
   static constexpr size_t kBlockValueCount = 2 * kBlockSize;
+  /// The error and the checksum.
+  static constexpr size_t kHeaderValueCount = kDigitCount + 1;
   static constexpr size_t kReportValueCount = sizeof(SpeedReport) / sizeof(int32_t);
 
   std::span<int32_t> get_error_digits() const {
@@ -65,7 +70,7 @@ class ProbeSums {
   }
   /// The bits of a float for each node.
   std::span<int32_t> get_node_weights() const {
-    return values_.subspan(shape_.block_count * kBlockValueCount + kDigitCount, shape_.node_count);
+    return values_.subspan(shape_.block_count * kBlockValueCount + kHeaderValueCount, shape_.node_count);
   }
 
   std::span<int32_t> values_;

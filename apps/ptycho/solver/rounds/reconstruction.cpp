@@ -5,6 +5,7 @@
 
 #include "ptycho/solver/model/initial_probe.h"
 #include "ptycho/solver/rounds/updates.h"
+#include "ptycho/solver/rounds/value_hash.h"
 
 namespace lockstep::ptycho {
 
@@ -76,7 +77,10 @@ Status Reconstruction::run_on_team(const std::function<Status()>& run_rounds) {
 Status Reconstruction::run_first_rank(const std::function<Status()>& run_rounds) {
   if (!run_) LOCKSTEP_RETURN_IF_ERROR(prepare_run());
   run_->pass.emplace(*communicator_, *state_, jobs_, run_->sums, pass_count_);
-  run_->errors.emplace(*state_, run_->sums, jobs_, *run_->pass, statistics_, round_);
+  if (!state_->frames.groups.empty())
+    run_->cross_checks = std::make_unique<CrossChecks>(*communicator_, *state_);
+  run_->errors.emplace(*state_, run_->sums, jobs_, *run_->pass, run_->cross_checks.get(), statistics_,
+                       round_);
   run_->first_round = round_;
   // The next wait returns any error again.
   jobs_.set_poll_function([this] { static_cast<void>(run_->sums.poll()); });
@@ -150,18 +154,36 @@ void Reconstruction::start_gradients() {
   if (plan.pass.options.refines_positions) run_->correction_round = round_;
   statistics_.add_roles(run_->sums.get_queue().get_roles());
   views_.copy_state(round_);
+  if (run_->cross_checks) start_frame_checks();
   run_->pass->start_round(plan);
+}
+
+void Reconstruction::start_frame_checks() {
+  const std::vector<uint32_t> frame_indices = run_->cross_checks->select_frames(round_, get_roles());
+  // During the frames, another rank could decode the same one.
+  for (const uint32_t index : frame_indices) {
+    if (!state_->frames.is_decoded(index)) state_->frames.decode_borrowed_frame(index);
+  }
+  jobs_.get_checks().start_round(round_, frame_indices);
+}
+
+void Reconstruction::finish_frame_checks(FramePass pass) {
+  pass.number = ++pass_count_;
+  jobs_.finish_checks(pass);
+  if (std::optional<Defect> defect = run_->cross_checks->record_checks(jobs_.get_checks().get_checks()))
+    run_->sums.record_defect(std::move(*defect));
 }
 
 Result<PassWork> Reconstruction::compute_gradients() {
   start_gradients();
-  const bool allows_handoff = std::exchange(run_->plan, std::nullopt)->allows_handoff;
+  const RoundPlan plan = *std::exchange(run_->plan, std::nullopt);
   LOCKSTEP_ASSIGN_OR_RETURN(const PassWork work, run_->pass->finish_frames());
+  if (run_->cross_checks) finish_frame_checks(plan.pass);
   if (state_->rule.is_probe_round(round_)) {
     const auto start_sum = [this, round = round_, roles = run_->sums.get_roles()] {
       start_probe_sum(round, roles);
     };
-    if (allows_handoff) {
+    if (plan.allows_handoff) {
       run_->sums.call_after_sum({SumKind::kObject, round_}, start_sum);
     } else {
       start_sum();
@@ -177,6 +199,7 @@ void Reconstruction::start_probe_sum(uint32_t round, const NodeRoles& roles) {
   sums.get_node_times()[communicator_->node_index()] = take_frame_microseconds();
   run_->sums.write_reports(roles, sums.get_speed_reports());
   const bool has_weights = scalars_.probe_sum_headers[state_->rule.get_probe_slot(round)].has_weights;
+  if (state_->checks_sums) seal_values(sums.get_values(has_weights), sums.get_checksum());
   run_->sums.start_dense_sum({SumKind::kProbe, round}, roles, sums.get_values(has_weights));
 }
 
@@ -205,9 +228,13 @@ Status Reconstruction::wait_for_object_sums(uint32_t round) {
 }
 
 Status Reconstruction::wait_for_probe_sums(uint32_t round) {
-  return round < run_->first_round
-             ? Status()
-             : run_->pass->wait_for_sum({SumKind::kProbe, round}, statistics_.probe_wait);
+  if (round < run_->first_round) return {};
+  LOCKSTEP_RETURN_IF_ERROR(run_->pass->wait_for_sum({SumKind::kProbe, round}, statistics_.probe_wait));
+  const bool has_weights = scalars_.probe_sum_headers[state_->rule.get_probe_slot(round)].has_weights;
+  if (!state_->checks_sums || compute_checksum(state_->get_probe_sums(round).get_values(has_weights)) == 0)
+    return {};
+  run_->sums.record_defect({std::nullopt, fmt::format("the sum for the probe in round {} is wrong", round)});
+  return run_->sums.get_status();
 }
 
 Status Reconstruction::apply_gradients() {

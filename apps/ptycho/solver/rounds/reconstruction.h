@@ -63,6 +63,8 @@ class Reconstruction {
   std::span<float> get_object() const { return views_.get_views()[views_.get_view_index(round_)].object; }
   /// The number of completed rounds.
   uint32_t get_round() const { return round_; }
+  /// Why one of these methods has failed with kDefectiveNode.
+  const std::optional<Defect>& get_defect() const { return run_->sums.get_defect(); }
   /// Since the start or the restore. Only on the first rank.
   const RoundStatistics& get_statistics() const { return statistics_; }
 
@@ -91,6 +93,7 @@ class Reconstruction {
     std::optional<RoundPlan> plan;  ///< From start_gradients until compute_gradients.
     /// The round whose `next_corrections` are awaited from the other holders.
     std::optional<uint32_t> correction_round;
+    std::unique_ptr<CrossChecks> cross_checks;  ///< Null in a trial.
     std::optional<ErrorSums> errors;
     /// The greatest weight of each node, and the number of ranks that compute.
     std::vector<int32_t> setup_values;
@@ -104,6 +107,8 @@ class Reconstruction {
   Status initialize_step_sizes();
   /// Sums `values` with the current roles.
   Status sum_values(SumKind kind, std::span<int32_t> values);
+  void start_frame_checks();
+  void finish_frame_checks(FramePass pass);
   void start_probe_sum(uint32_t round, const NodeRoles& roles);
   /// Follows a round after which the roles may differ from `old_roles`.
   Status handle_role_changes(NodeRoles old_roles);

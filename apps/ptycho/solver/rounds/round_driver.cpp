@@ -78,6 +78,8 @@ Status run_rounds(Gang& gang, const NodeState& state, Reconstruction& reconstruc
                               CheckpointSaver::create(gang, state, reconstruction));
     const Status status =
         run_team_rounds(gang, state, reconstruction, previews, checkpoints, timer, reporting);
+    if (const std::optional<Defect>& defect = reconstruction.get_defect())
+      return gang.report_defective_node(defect->node_index, defect->reason);
     if (status.code() != ErrorCode::kCancelled || !reconstruction.is_detached()) return status;
     gang.communicator().set_stall_timeout({});
     LOCKSTEP_RETURN_IF_ERROR(reconstruction.leave_rounds());

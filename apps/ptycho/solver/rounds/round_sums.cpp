@@ -35,11 +35,12 @@ Result<RoundSums> RoundSums::create(Communicator& communicator, const NodeState&
                    make_work_queue(communicator, state));
 }
 
-std::vector<Rectangle> RoundSums::list_stored_patches() const {
-  std::vector<Rectangle> patches = exchange_.list_stored_areas(queue_.get_roles());
-  for (Rectangle& patch : patches)
-    patch = {patch.row / 2, patch.column, patch.row_count / 2, patch.column_count};
-  return patches;
+const std::vector<Rectangle>& RoundSums::list_stored_patches() {
+  if (std::ranges::equal(stored_patch_roles_, queue_.get_roles())) return stored_patches_;
+  stored_patch_roles_ = get_roles();
+  stored_patches_ = exchange_.list_stored_areas(stored_patch_roles_);
+  for (Rectangle& patch : stored_patches_) patch = convert_from_planar(patch);
+  return stored_patches_;
 }
 
 void RoundSums::write_reports(const NodeRoles& roles, std::span<SpeedReport> reports) {
@@ -49,6 +50,7 @@ void RoundSums::write_reports(const NodeRoles& roles, std::span<SpeedReport> rep
 }
 
 void RoundSums::start_array_sum(SumKey key, std::span<int32_t> sums) {
+  if (state_->checks_sums) unchecked_sums_.push_back({key, sums, list_stored_patches()});
   if (state_->has_dense_sums) {
     dense_array_roles_.emplace(key.get_id(), get_roles());
     return;
@@ -56,11 +58,13 @@ void RoundSums::start_array_sum(SumKey key, std::span<int32_t> sums) {
   started_ids_.insert(key.get_id());
   exchange_.start_region_sum(key.get_id(), queue_.get_roles(),
                              state_->region.make_array_patch(sums, state_->region.area));
+  subtract_array_results();
 }
 
 void RoundSums::add_array_terms(SumKey key, std::span<int32_t> sums,
                                 std::span<const uint32_t> frame_indices) {
   post_messages();
+  if (state_->checks_sums) checksums_.add_terms(key.round, sums, frame_indices);
   if (state_->has_dense_sums) {
     start_dense_sum(key, dense_array_roles_.extract(key.get_id()).mapped(), sums);
     return;
@@ -71,15 +75,39 @@ void RoundSums::add_array_terms(SumKey key, std::span<int32_t> sums,
   for (const uint32_t index : frame_indices)
     areas.push_back(convert_to_planar(state_->get_frame_reach(index)));
   exchange_.add_region_terms(key.get_id(), state_->region.make_array_patch(sums, state_->region.area), areas);
+  subtract_array_results();
 }
 
 void RoundSums::start_dense_sum(SumKey key, std::span<const NodeRole> roles, std::span<int32_t> values) {
   started_ids_.insert(key.get_id());
   exchange_.start_dense_sum(key.get_id(), roles, values);
+  subtract_array_results();
+}
+
+void RoundSums::subtract_array_results() {
+  std::erase_if(unchecked_sums_, [this](const UncheckedSum& sum) {
+    if (!is_complete(sum.key)) return false;
+    checksums_.subtract_results(sum.key.round, sum.sums, sum.stored_patches);
+    return true;
+  });
+}
+
+uint32_t RoundSums::take_array_checksum(uint32_t end_round) {
+  LOCKSTEP_CHECK(is_detached() || !status_.ok() ||
+                 std::ranges::none_of(unchecked_sums_,
+                                      [&](const UncheckedSum& sum) { return sum.key.round < end_round; }));
+  return checksums_.take_checksum(end_round);
+}
+
+void RoundSums::record_defect(Defect defect) {
+  if (!status_.ok()) return;
+  status_ = {ErrorCode::kDefectiveNode, defect.reason};
+  defect_ = std::move(defect);
 }
 
 bool RoundSums::is_complete(SumKey key) const {
-  return !is_detached() && started_ids_.contains(key.get_id()) && exchange_.is_complete(key.get_id());
+  return status_.ok() && !is_detached() && started_ids_.contains(key.get_id()) &&
+         exchange_.is_complete(key.get_id());
 }
 
 void RoundSums::call_after_sum(SumKey key, std::function<void()> function) {
@@ -108,6 +136,7 @@ Status RoundSums::wait_for_event() {
 Status RoundSums::handle_events() {
   for (;;) {
     if (is_detached()) return make_error(ErrorCode::kCancelled, "node {} is detached", node_index_);
+    subtract_array_results();
     while (const std::optional<NodeMessage> message = exchange_.take_message())
       LOCKSTEP_RETURN_IF_ERROR(queue_.handle_message(*message, Clock::now()));
     if (deferred_calls_.empty() || !is_complete(deferred_calls_.front().first)) return {};

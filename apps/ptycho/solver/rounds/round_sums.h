@@ -5,7 +5,7 @@
 #include <set>
 
 #include "lockstep/work_queue.h"
-#include "ptycho/solver/rounds/node_state.h"
+#include "ptycho/solver/rounds/array_checksums.h"
 
 namespace lockstep::ptycho {
 
@@ -31,6 +31,12 @@ struct SumKey {
 
 using NodeRoles = std::vector<NodeRole>;
 
+/// Evidence of wrong arithmetic, for Gang::report_defective_node.
+struct Defect {
+  std::optional<uint32_t> node_index;
+  std::string reason;
+};
+
 /// Only a node's first rank has one. It serves one run of the rounds.
 class RoundSums {
  public:
@@ -44,7 +50,7 @@ class RoundSums {
   /// Whether the other nodes continue without this one. poll and wait_for_event then return kCancelled.
   bool is_detached() const { return exchange_.is_detached(); }
   /// Returns this node's part of the object in a checkpoint or a result. Only relays and leaves have one.
-  std::vector<Rectangle> list_stored_patches() const;
+  const std::vector<Rectangle>& list_stored_patches();
   /// Writes this node's part of the `reports` of a probe sum with `roles`.
   void write_reports(const NodeRoles& roles, std::span<SpeedReport> reports);
 
@@ -59,6 +65,13 @@ class RoundSums {
   /// Calls `function` in a later poll or wait, once that sum is complete and the earlier functions have run.
   void call_after_sum(SumKey key, std::function<void()> function);
 
+  /// Returns ArrayChecksums::take_checksum. The array sums before `end_round` must be complete.
+  uint32_t take_array_checksum(uint32_t end_round);
+  /// Unless an error has occurred, no later sum completes, and the polls and waits return kDefectiveNode.
+  void record_defect(Defect defect);
+  const std::optional<Defect>& get_defect() const { return defect_; }
+  const Status& get_status() const { return status_; }
+
   /// Sends the queue's messages with the next poll, wait or terms.
   void post_messages();
   /// Never blocks. After an error, it returns that error again.
@@ -69,16 +82,34 @@ class RoundSums {
   Status finish() { return exchange_.finish(); }
 
  private:
+  /// An array sum whose result is not yet in `checksums_`.
+  struct UncheckedSum {
+    SumKey key;
+    std::span<const int32_t> sums;
+    std::vector<Rectangle> stored_patches;
+  };
+
   RoundSums(const NodeState& state, uint32_t node_index, SumExchange exchange, WorkQueue queue)
-      : state_(&state), node_index_(node_index), exchange_(std::move(exchange)), queue_(std::move(queue)) {}
+      : state_(&state),
+        node_index_(node_index),
+        exchange_(std::move(exchange)),
+        queue_(std::move(queue)),
+        checksums_(state) {}
 
   Status handle_events();
+  /// Follows each call that can complete a sum, before the caller can use its result.
+  void subtract_array_results();
 
   const NodeState* state_;
   uint32_t node_index_;
   SumExchange exchange_;
   WorkQueue queue_;
+  ArrayChecksums checksums_;
+  std::vector<UncheckedSum> unchecked_sums_;
+  NodeRoles stored_patch_roles_;
+  std::vector<Rectangle> stored_patches_;  ///< With those roles.
   Status status_;
+  std::optional<Defect> defect_;
   std::set<SumExchange::SumId> started_ids_;
   std::map<SumExchange::SumId, NodeRoles> dense_array_roles_;  ///< Of the sums that lack their terms.
   std::deque<std::pair<SumKey, std::function<void()>>> deferred_calls_;

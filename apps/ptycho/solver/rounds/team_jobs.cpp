@@ -45,6 +45,8 @@ Result<TeamJobs> TeamJobs::create(Communicator& communicator, std::span<const No
     jobs.processors_.reserve(views.size());
     for (const NodeState& view : views) jobs.processors_.push_back({FrameProcessor(view)});
   }
+  LOCKSTEP_ASSIGN_OR_RETURN(jobs.checks_,
+                            FrameChecks::create(communicator, state, jobs.team_.get_rank_count()));
   jobs.accumulators_.resize(jobs.team_.get_rank_count() - 1);
   NodeArrayAllocator allocator;
   allocator.add_value(jobs.slot_);
@@ -166,6 +168,11 @@ void TeamJobs::process_item(const FrameJob& job, size_t index) {
     set_in_frames(true);
   }
   FrameProcessor& processor = get_processor(job.pass);
+  if (!job.pass.discards_terms && checks_.has_next_check(job.pass.round)) {
+    set_in_frames(false);
+    checks_.compute_next_check(views_[job.pass.view_index], processor);
+    set_in_frames(true);
+  }
   float error = 0;
   if (local_rank_ == 0) {
     error = processor.process_frame(frame_index, get_object_terms(job.pass),
@@ -179,6 +186,11 @@ void TeamJobs::process_item(const FrameJob& job, size_t index) {
   totals.end_nanoseconds = count_nanoseconds(Clock::now().time_since_epoch());
   totals.error += quantize_error(error / state.frames.scan.mean_frame_intensity);
   ++totals.frame_count;
+}
+
+void TeamJobs::finish_checks(const FramePass& pass) {
+  if (std::ranges::any_of(checks_.get_checks(), [](const FrameChecks::Check& check) { return !check.hash; }))
+    checks_.compute_remaining_checks(views_[pass.view_index], get_processor(pass));
 }
 
 FrameTotals TeamJobs::get_frame_totals() const {

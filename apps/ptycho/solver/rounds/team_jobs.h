@@ -3,7 +3,7 @@
 
 #include <variant>
 
-#include "ptycho/solver/rounds/frame_processor.h"
+#include "ptycho/solver/rounds/frame_checks.h"
 #include "ptycho/solver/rounds/node_team.h"
 #include "ptycho/solver/rounds/preconditioners.h"
 
@@ -45,6 +45,9 @@ class TeamJobs {
   static Result<TeamJobs> create(Communicator& communicator, std::span<const NodeState> views);
 
   const NodeTeam& get_team() const { return team_; }
+  FrameChecks& get_checks() { return checks_; }
+  /// Follows the frames of a round's `pass`, and completes its get_checks.
+  void finish_checks(const FramePass& pass);
   /// Runs on the other ranks, until dismiss_helpers.
   void serve_jobs();
   /// Cancels what remains of the current job.
@@ -150,6 +153,7 @@ class TeamJobs {
   size_t local_rank_;
   Rectangle node_tiles_;                   ///< The region's bounds, in tiles.
   std::vector<ViewProcessor> processors_;  ///< Only on the team's ranks.
+  FrameChecks checks_;
   std::function<void()> poll_;
   TimePoint job_start_time_;
   /// The wall time and the thread's CPU time at the start of the current run of frames.
