@@ -11,3 +11,6 @@ target_link_libraries(lockstep-stream-workload PRIVATE lockstep_client lockstep_
 add_library(disk_faults MODULE disk_fault_library.cpp)
 target_compile_options(disk_faults PRIVATE -U_FORTIFY_SOURCE)
 set_target_properties(disk_faults PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin CXX_VISIBILITY_PRESET default)
+
+add_library(defective_core MODULE defective_core_library.cpp)
+set_target_properties(defective_core PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin CXX_VISIBILITY_PRESET default)

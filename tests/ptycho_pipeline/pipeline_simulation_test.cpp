@@ -18,6 +18,7 @@ using Coverage = std::map<std::string, uint64_t>;
 class PipelineSimulation {
  public:
   explicit PipelineSimulation(uint64_t seed) : random_(seed), has_full_disks_(seed % 10 == 0) {
+    cluster_.has_defective_node = seed % 10 == 1;
     options_.socket_count = draw_chance(0.5) ? 1 : 3;
     options_.subscribes = draw_chance(0.3);
     for (uint32_t index = 0; index < 2 * options_.socket_count; ++index)
@@ -71,7 +72,8 @@ class PipelineSimulation {
           << name;
       EXPECT_TRUE(!stream.is_solved || cluster_.result_files.at(name).size() == 1)
           << name << " has several result files";
-      coverage["retried job"] += status.retry_count > 0;
+      EXPECT_TRUE(!cluster_.has_defective_node || !stream.is_solved || status.retry_count == 1) << name;
+      coverage[cluster_.has_defective_node ? "defective node" : "retried job"] += status.retry_count > 0;
       coverage["later version"] += status.version > 1;
       coverage["provisional"] += first_version.was_provisional;
       coverage["repeated identifier"] += name.find('_') != std::string::npos;

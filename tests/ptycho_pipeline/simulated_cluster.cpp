@@ -36,6 +36,7 @@ Outcome SimulatedCluster::run_operation(const Operation& operation) {
     }
     case Step::kWaitForJob: {
       const std::string key = fmt::format("{} {}", scan.get_stream_name(), scan.retry_count);
+      if (has_defective_node && scan.retry_count == 0) return {.warning = "a defect", .needs_new_job = true};
       if (are_disks_full) failed_job_keys.insert(key);
       if (!failed_job_keys.contains(key)) break;
       return {.status = Status(ErrorCode::kInternal, "the disk is full"), .is_job_retryable = true};

@@ -26,7 +26,8 @@ struct SimulatedCluster {
   GatewayReports reports;
   ControllerRecord record;
   bool is_stopping = false;
-  bool are_disks_full = false;  ///< For jobs.
+  bool are_disks_full = false;      ///< For jobs.
+  bool has_defective_node = false;  ///< It ends the first job of each scan.
   std::set<std::string> failed_job_keys;
   std::map<std::string, std::set<std::string>> result_files;  ///< By scan name.
 };

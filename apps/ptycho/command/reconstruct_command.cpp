@@ -7,6 +7,7 @@
 #include "ptycho/formats/input_error.h"
 #include "ptycho/formats/units.h"
 #include "ptycho/job/cluster_session.h"
+#include "ptycho/job/defect_retry.h"
 #include "ptycho/job/scan_settings.h"
 #include "ptycho/job/scan_submission.h"
 #include "ptycho/pipeline/live_scan.h"
@@ -47,13 +48,6 @@ Result<std::vector<Translation>> read_given_translations(const PipelineOptions& 
   return read_position_file(options.positions, options.position_stream.metres_per_unit);
 }
 
-Result<ScanResult> wait_for_result(Client& client, const SubmittedScan& scan, ProgressLine& progress) {
-  const Result<JobInfo> job = wait_for_success(client, scan.job_id, make_progress_observer(progress));
-  if (job.ok()) return read_scan_result(client, scan, *job);
-  if (!check_interruption().ok()) std::ignore = client.cancel_job(scan.job_id);
-  return job.status();
-}
-
 void delete_temporary_scan(const StoredScan& scan, const Status& outcome, ProgressLine& progress) {
   // After a timeout the cluster is unreachable, and its job may still need the scan.
   if (outcome.code() == ErrorCode::kDeadlineExceeded) return;
@@ -74,7 +68,7 @@ Result<ScanResult> reconstruct_file(const GlobalOptions& global, const std::stri
   const Result<SubmittedScan> submitted =
       submit_scan_file(client, file, scan, options.reconstruction, progress);
   Result<ScanResult> result =
-      submitted.ok() ? wait_for_result(client, *submitted, progress) : submitted.status();
+      submitted.ok() ? wait_for_scan_result(client, *submitted, progress) : submitted.status();
   if (result.ok()) result->scan.source = path;
   if (options.name.empty() && submitted.ok()) delete_temporary_scan(scan, result.status(), progress);
   return result;
@@ -172,7 +166,7 @@ Result<ScanResult> reconstruct_stored_scan(const GlobalOptions& global, std::vec
         SubmittedScan submitted,
         submit_stored_scan(*client, scan, std::move(translations), options.reconstruction));
     submitted.source = fmt::format("{}", fmt::join(names, " "));
-    return wait_for_result(*client, submitted, progress);
+    return wait_for_scan_result(*client, submitted, progress);
   };
   Result<ScanResult> result = reconstruct_scan();
   if (is_combined) delete_temporary_scan(scan, result.status(), progress);
@@ -196,14 +190,25 @@ void print_result(const GlobalOptions& global, const std::filesystem::path& path
   print_report(global, report);
 }
 
-Result<ScanResult> wait_for_live_result(Client& client, const ScanStatus& scan, ProgressLine& progress) {
-  if (!scan.error.empty()) return make_input_error("{}", scan.error);
-  LOCKSTEP_ASSIGN_OR_RETURN(const SubmittedScan submitted, read_submitted_scan(client, scan));
-  Result<ScanResult> result = wait_for_result(client, submitted, progress);
-  if (result.ok() || !check_interruption().ok()) return result;
-  // The controller records the cause before it ends a job.
-  LOCKSTEP_ASSIGN_OR_RETURN(const ScanStatus status, read_scan_status(client, scan.name));
-  return status.error.empty() ? result.status() : make_input_error("{}", status.error);
+/// Follows `scan` to the job that replaces one with a defective node.
+Result<ScanResult> wait_for_live_result(Client& client, ScanStatus& scan, ProgressLine& progress) {
+  while (scan.error.empty()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const SubmittedScan submitted, read_submitted_scan(client, scan));
+    Result<ScanResult> result = wait_for_scan_result(client, submitted, progress);
+    if (result.ok() || !check_interruption().ok()) return result;
+    // The controller records any other cause before it ends a job.
+    const bool has_defect = result.status().code() == ErrorCode::kDefectiveNode;
+    bool has_new_job = false;
+    if (has_defect) progress.print_message(result.status().message());
+    LOCKSTEP_RETURN_IF_ERROR(wait_until([&]() -> Result<bool> {
+      LOCKSTEP_ASSIGN_OR_RETURN(const bool is_running, is_job_active(client, scan.options_job_id));
+      LOCKSTEP_ASSIGN_OR_RETURN(scan, read_scan_status(client, scan.name));
+      has_new_job = has_defect && scan.is_submitted() && scan.job_id != submitted.job_id;
+      return has_new_job || !has_defect || !is_running || !scan.error.empty();
+    }));
+    if (!has_new_job && scan.error.empty()) return result;
+  }
+  return make_input_error("{}", scan.error);
 }
 
 /// Writes each version of the result, so that a provisional one is usable while its gateway is awaited.

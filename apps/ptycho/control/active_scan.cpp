@@ -362,6 +362,12 @@ bool ActiveScan::handle_outcome(const Operation& operation, const Outcome& outco
   }
   completed_steps_.insert(step);
   if (!outcome.warning.empty()) status_.warnings.push_back(outcome.warning);
+  if (outcome.needs_new_job) {
+    ++status_.retry_count;
+    status_.job_id = {};
+    completed_steps_.erase(Step::kStartSolver);
+    completed_steps_.erase(Step::kWaitForJob);
+  }
   status_.has_positions |= outcome.has_positions;
   if (outcome.position_file_time != 0) status_.position_file_time = outcome.position_file_time;
   if (step == Step::kSubmitJob) status_.job_id = outcome.job_id;

@@ -61,6 +61,7 @@ struct Outcome {
   uint64_t frame_count = 0;                      ///< Of kSealFrames.
   std::optional<uint64_t> distinct_frame_count;  ///< Of kCleanUp, if it had to read the frames.
   bool is_job_retryable = false;                 ///< Of kWaitForJob. See StepState::kAwaitingRetry.
+  bool needs_new_job = false;                    ///< Of kWaitForJob. The job has found a defective node.
   ResultSummary result;                          ///< Of kDeliverResult. kSelectResultFile sets only its file.
   std::optional<std::string> blocked_reason;     ///< Of kWaitForJob, which returns when that changes.
 

@@ -122,7 +122,7 @@ struct ScanStatus {
   int64_t position_file_time = 0;  ///< Identifies the version of the series' own position file.
   bool is_queued = false;          ///< At the seal, earlier scans still needed the solver.
   bool follows_gateway_failure = false;
-  uint32_t retry_count = 0;  ///< Of the jobs that followed StepState::kAwaitingRetry.
+  uint32_t retry_count = 0;  ///< Of the jobs that followed a defect or StepState::kAwaitingRetry.
   /// Saved before the file is written, so that a later controller writes the same file.
   std::string selected_result_file;
   ResultSummary result;

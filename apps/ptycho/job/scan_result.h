@@ -20,6 +20,7 @@ struct SubmittedScan {
   bool is_queued = false;             ///< As in ScanStatus.
   std::string user_metadata;          ///< As in ScanMetadata.
   Settings settings;
+  std::shared_ptr<const Job> job;  ///< Null if a pipeline has submitted it.
 };
 
 using PhaseSeconds = std::vector<std::pair<std::string, double>>;

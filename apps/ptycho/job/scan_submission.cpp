@@ -19,7 +19,8 @@ Result<SubmittedScan> submit_job(Client& client, const StoredScan& scan, const S
                        .expected_frame_count = description.get_frame_count(),
                        .end_time = submit_time,
                        .user_metadata = description.metadata.user_metadata,
-                       .settings = reconstruction.settings};
+                       .settings = reconstruction.settings,
+                       .job = std::make_shared<Job>(reconstruction.job)};
 }
 
 /// Returns the Unix time at which the last frame was sent.

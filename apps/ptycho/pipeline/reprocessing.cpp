@@ -8,6 +8,7 @@
 #include "lockstep/local_cluster.h"
 #include "ptycho/formats/files/file_io.h"
 #include "ptycho/formats/input_error.h"
+#include "ptycho/job/defect_retry.h"
 #include "ptycho/job/scan_submission.h"
 #include "ptycho/pipeline/options_history.h"
 #include "ptycho/pipeline/scan_archive.h"
@@ -162,9 +163,7 @@ class Reprocessor {
 
   Result<ScanResult> wait_for_result(const Submission& submission) {
     LOCKSTEP_RETURN_IF_ERROR(submission.scan.status());
-    LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo job, wait_for_success(client_, submission.scan->job_id,
-                                                                  make_progress_observer(progress_)));
-    return read_scan_result(client_, *submission.scan, job);
+    return wait_for_scan_result(client_, *submission.scan, progress_);
   }
 
   void delete_temporary_scan(const Submission& submission) {

@@ -2,7 +2,7 @@
 
 #include <unordered_set>
 
-#include "ptycho/job/job_monitor.h"
+#include "ptycho/job/defect_retry.h"
 #include "ptycho/job/scan_settings.h"
 #include "ptycho/pipeline/live_scan.h"
 #include "ptycho/pipeline/scan_abort.h"
@@ -49,6 +49,11 @@ Status wait_for_job(Client& client, const ScanStatus& status, Outcome& outcome) 
   if (job.state == JobState::kSucceeded) return {};
   LOCKSTEP_ASSIGN_OR_RETURN(const bool is_aborted, is_scan_aborted(client, status.name));
   if (is_aborted) return {ErrorCode::kCancelled, kAbortedScanError};
+  if (std::optional<std::string> warning = describe_defect_retry(get_job_error(job), status.retry_count)) {
+    outcome.warning = std::move(*warning);
+    outcome.needs_new_job = true;
+    return {};
+  }
   // The lost data may be the job's own program, probe or checkpoint, as after a restore from a backup.
   constexpr uint32_t kMaximumDataLossRetryCount = 2;
   outcome.is_job_retryable =
