@@ -48,8 +48,8 @@ uint32_t ArrayChecksums::compute_area_checksum(std::span<const int32_t> array,
     const Rectangle run = region.area.intersect(region.tiling.get_tile_pixels(
         {grid_.row + begin / grid_.column_count, grid_.column + begin % grid_.column_count, 1, end - begin}));
     const PlanarView<const int32_t> view = region.get_view(array, run);
-    for (int64_t row = 0; row < 2 * run.row_count; ++row)
-      checksum += compute_checksum({view.data + row * view.stride, static_cast<size_t>(run.column_count)});
+    checksum +=
+        compute_checksum({view.data, static_cast<size_t>(run.column_count)}, 2 * run.row_count, view.stride);
   }
   return checksum;
 }

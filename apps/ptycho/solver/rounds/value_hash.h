@@ -8,6 +8,8 @@ namespace lockstep::ptycho {
 
 /// Returns the sum of `values` modulo 2^32, which commutes with a sum over the nodes.
 uint32_t compute_checksum(std::span<const int32_t> values);
+/// The same for `row_count` rows, which begin `stride` values apart with `first_row`.
+uint32_t compute_checksum(std::span<const int32_t> first_row, size_t row_count, size_t stride);
 
 /// Sets `checksum`, which is one of `values`, so that their compute_checksum is 0. Then so is that of their
 /// sum over the nodes.
