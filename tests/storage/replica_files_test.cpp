@@ -196,6 +196,27 @@ TEST_F(ReplicaFilesTest, RestartRemovesAFileWhoseOtherContentHasTheSameCrcs) {
   EXPECT_THAT(list_files(), IsEmpty());
 }
 
+TEST_F(ReplicaFilesTest, KeepsAPooledFileOfFormatVersion2OnlyIfItsHashMatches) {
+  // As commit 9bbc7da wrote it.
+  constexpr std::array<uint64_t, 8> kHeader{0x4c4f50504554534c, 0x98bc862f00000002, 0x0000000000000007,
+                                            0x0000000000000001, 0x94d1c506b5300823, 0x000000000000000c,
+                                            0x0000000000000000, 0x000000001916016b};
+  const auto file = disk_.open_file("0000000000000001.pooled", OpenMode::kCreate).value();
+  ASSERT_OK(file->write_range(0, std::as_bytes(std::span(kHeader))));
+  ASSERT_OK(file->write_range(kBlockHeaderSizeBytes, to_bytes(std::string_view("a checkpoint"))));
+  for (int count = 0; count < 2; ++count) {
+    restart_store();
+    proto::BlockRef block;
+    *block.mutable_id() = to_block_id({kWriterId, 1});
+    block.set_size_bytes(12);
+    block.set_crc32c(compute_crc32c(to_bytes(std::string_view("a checkpoint"))));
+    EXPECT_OK(store_->verify_complete_replica(block));
+  }
+  disk_.get_content(list_files().at(0)).back() = '?';
+  restart_store();
+  EXPECT_THAT(list_files(), IsEmpty());
+}
+
 TEST_F(ReplicaFilesTest, KeepsAPooledFileOfFormatVersion1) {
   const std::string content = generate_content(kBlockSizeBytes, 1);
   const auto file = disk_.open_file("0000000000000001.pooled", OpenMode::kCreate).value();

@@ -12,7 +12,8 @@ namespace {
 constexpr uint64_t kMagicNumber = 0x4b4c42504554534c;        // "LSTEPBLK"
 constexpr uint64_t kPooledMagicNumber = 0x4c4f50504554534c;  // "LSTEPPOL"
 constexpr uint32_t kFormatVersion = 1;
-constexpr uint32_t kPooledFormatVersion = 2;
+constexpr uint32_t kSipHashFormatVersion = 2;
+constexpr uint32_t kPooledFormatVersion = 3;
 constexpr size_t kIdDigitCount = 16;
 constexpr size_t kScanBufferSizeBytes = size_t{64} << 10;
 
@@ -43,7 +44,7 @@ Result<EncodedHeader> read_encoded_header(DiskFile& file) {
   }
   const uint32_t latest_version =
       encoded.magic_number == kPooledMagicNumber ? kPooledFormatVersion : kFormatVersion;
-  if (encoded.format_version != kFormatVersion && encoded.format_version != latest_version) {
+  if (encoded.format_version < kFormatVersion || encoded.format_version > latest_version) {
     return make_error(ErrorCode::kFailedPrecondition, "block {} has format version {}, expected {}",
                       format_block_key(encoded.key), encoded.format_version, latest_version);
   }
@@ -105,9 +106,10 @@ std::optional<BlockKey> parse_block_file_name(std::string_view name) {
 }
 
 Status write_block_header(DiskFile& file, BlockKey key, const BlockHeader& header) {
+  const uint32_t hashed_version = header.has_siphash ? kSipHashFormatVersion : kPooledFormatVersion;
   EncodedHeader encoded{
       .magic_number = header.content_hash || header.crc64 ? kPooledMagicNumber : kMagicNumber,
-      .format_version = header.content_hash ? kPooledFormatVersion : kFormatVersion,
+      .format_version = header.content_hash ? hashed_version : kFormatVersion,
       .key = key,
       .sequence_number_or_crc64 =
           header.content_hash.value_or(header.crc64.value_or(header.first_sequence_number)),
@@ -127,7 +129,8 @@ Result<BlockHeader> read_block_header(DiskFile& file, BlockKey key) {
   }
   BlockHeader header{.written = {encoded.written_size_bytes, encoded.written_crc32c},
                      .synced = {encoded.synced_size_bytes, encoded.synced_crc32c}};
-  if (encoded.format_version == kPooledFormatVersion) {
+  if (encoded.format_version >= kSipHashFormatVersion) {
+    header.has_siphash = encoded.format_version == kSipHashFormatVersion;
     header.content_hash = encoded.sequence_number_or_crc64;
   } else if (encoded.magic_number == kPooledMagicNumber) {
     header.crc64 = encoded.sequence_number_or_crc64;
@@ -167,7 +170,8 @@ Result<BlockScan> scan_intact_prefix(DiskFile& file, const BlockHeader& header, 
 Status verify_pooled_block(DiskFile& file, BlockKey key) {
   LOCKSTEP_ASSIGN_OR_RETURN(const BlockHeader header, read_block_header(file, key));
   uint64_t crc64 = 0;
-  ContentHasher hasher(key);
+  ContentHasher hasher(
+      key, header.has_siphash ? ContentHasher::Algorithm::kSipHash : ContentHasher::Algorithm::kGmac);
   LOCKSTEP_RETURN_IF_ERROR(read_pieces(file, header.written.size_bytes, [&](ByteSpan bytes) {
     if (header.crc64) crc64 = compute_crc64(bytes, crc64);
     if (header.content_hash) hasher.add_bytes(bytes);

@@ -26,6 +26,7 @@ struct BlockHeader {
   /// block if both include their own CRC.
   std::optional<uint64_t> content_hash;
   std::optional<uint64_t> crc64;  ///< Replaces `content_hash` in a pooled file of format version 1.
+  bool has_siphash = false;       ///< `content_hash` is that of format version 2.
 };
 
 /// The outcome of reading a block from its start.

@@ -10,10 +10,13 @@ struct evp_mac_ctx_st;
 
 namespace lockstep::storage {
 
-/// SipHash-2-4, whose key is the block's random identifier.
+/// The key of the hash is the block's random identifier.
 class ContentHasher {
  public:
-  explicit ContentHasher(BlockKey key);
+  /// kSipHash is only for reading pooled files of format version 2.
+  enum class Algorithm { kGmac, kSipHash };
+
+  explicit ContentHasher(BlockKey key, Algorithm algorithm = Algorithm::kGmac);
 
   void add_bytes(ByteSpan bytes);
   /// Further bytes can be added afterwards.

@@ -168,6 +168,7 @@ Status BlockStore::write_append(const wire::Append& request, ByteSpan payload, D
   if (entry.hasher) {
     entry.hasher->add_bytes(payload);
     entry.header.content_hash = entry.hasher->compute_hash();
+    entry.header.has_siphash = false;
   }
   return {};
 }
