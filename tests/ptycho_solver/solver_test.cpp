@@ -243,13 +243,16 @@ TEST_P(ReproducibilityTest, GivesTheSameBitsWhenFramesMoveDuringTheRounds) {
        {std::pair(7u, AllreduceMode::kDense), {kRoundingInterval, AllreduceMode::kRegion}}) {
     parameters_.checkpoint_interval = interval;
     parameters_.allreduce_mode = mode;
-    std::array<std::set<double>, 3> frame_counts;
-    stage_.on_work_reported = [&](uint32_t node, double count, Duration) {
-      frame_counts.at(node).insert(count);
+    std::set<double> frame_counts;
+    // The first node is slow until it has given frames away. Its share is so small that others hold all of
+    // it.
+    stage_.on_work_reported = [&](uint32_t node, double count, Duration busy_duration) {
+      if (node != 0) return;
+      frame_counts.insert(count);
+      if (frame_counts.size() == 1) std::this_thread::sleep_for(10ms + 5 * busy_duration);
     };
-    // The second node has too few frames to compute on all of its ranks, so it is slow and gives frames away.
     const SolverResult result = run_gang({1, 8, 1}, parameters_).value();
-    EXPECT_GT(frame_counts[1].size(), 1) << "no frame has moved";
+    EXPECT_GT(frame_counts.size(), 1) << "no frame has moved";
     EXPECT_TRUE(are_identical(result, expected)) << "interval " << interval;
   }
 }
