@@ -34,8 +34,8 @@ def test_paged_out_datasets_are_repaired_and_read_after_faults(start_cluster):
         assert get_storage_metric(cluster, "resident_datasets") == 0
     wait_for_repair(cluster, PAGE_KEY, corrupt_number % 3 + 1)
 
-    cluster.kill_node("worker-2")
     cluster.restart_node("worker-1", wipe_disk=True)
+    cluster.kill_node("worker-2")
     wait_until(lambda: all(count_block_files(cluster, f"worker-{number}") == 7 for number in (1, 3, 4)))
     with lockstep.connect(cluster.client_file) as client:
         for index, name in enumerate(NAMES):

@@ -37,6 +37,9 @@ TEST(SimulationTest, KeepsPromisesUnderRandomFaults) {
   BranchCounts branch_counts = check_seeds(400, {});
   for (const std::string_view name : {"gang restored a checkpoint",
                                       "task repeated",
+                                      "inventory omitted replicas",
+                                      "page-in replayed",
+                                      "paged-out replica missing",
                                       "leader deposed",
                                       "leader's transaction rejected",
                                       "stream writer fenced",

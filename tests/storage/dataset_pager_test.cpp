@@ -1,3 +1,4 @@
+#include <fstream>
 #include <random>
 
 #include "storage/format/containers.h"
@@ -151,6 +152,22 @@ TEST_F(DatasetPagerTest, RepairsAWorkerThatReturnsAtOnceWithoutItsReplicas) {
   std::filesystem::remove_all(cluster_.get_directory(worker_id));
   cluster_.start_worker(worker_id);
   EXPECT_TRUE(wait_for_file_count(4));
+}
+
+TEST_F(DatasetPagerTest, RestartedWorkerFindsItsCorruptPagedOutReplica) {
+  write_paged_streams({"abc"});
+  const uint32_t worker_id = find_holder();
+  cluster_.stop_worker(worker_id, /*notifies_catalog=*/false);
+  std::fstream(cluster_.list_block_files(worker_id).at(0)).seekp(-1, std::ios::end).put('x');
+  cluster_.start_worker(worker_id);
+  EXPECT_TRUE(wait_until([&] {
+    std::string last_bytes;
+    for (uint32_t holder_id = 1; holder_id <= 4; ++holder_id) {
+      for (const auto& path : cluster_.list_block_files(holder_id))
+        last_bytes += static_cast<char>(std::ifstream(path).seekg(-1, std::ios::end).get());
+    }
+    return last_bytes == "cc";
+  }));
 }
 
 TEST_F(DatasetPagerTest, WorkerIsDrainedOnlyWhenItsPagedOutReplicasHaveMoved) {

@@ -77,6 +77,8 @@ OmittedReplicas::Reports OmittedReplicas::execute_command(const wire::OmissionCo
       is_complete &=
           actual.state() != wire::REPLICA_STATE_ABSENT && actual.size_bytes() >= expected.size_bytes();
       keys_.insert(to_block_key(expected.id()));
+      if (actual.state() == wire::REPLICA_STATE_UNSYNCED)
+        unverified_keys_.insert(to_block_key(expected.id()));
     }
     if (!is_complete) report.add_incomplete_dataset_names(dataset.dataset_name());
   }
@@ -88,6 +90,14 @@ OmittedReplicas::Reports OmittedReplicas::execute_command(const wire::OmissionCo
   if (command.continues_inventory()) return make_inventory_pages(revealed, identity);
   report.mutable_replicas()->Add(revealed.begin(), revealed.end());
   return report.ByteSizeLong() > 0 ? Reports{report} : Reports();
+}
+
+std::optional<BlockKey> OmittedReplicas::take_unverified_key() {
+  while (!unverified_keys_.empty()) {
+    const BlockKey key = unverified_keys_.extract(unverified_keys_.begin()).value();
+    if (contains(key)) return key;
+  }
+  return std::nullopt;
 }
 
 }  // namespace lockstep::storage

@@ -28,9 +28,13 @@ class OmittedReplicas {
   /// Returns the reports that answer `command`.
   Reports execute_command(const wire::OmissionCommand& command, const wire::Inventory& identity,
                           const DescribeFunction& describe_replica);
+  /// Returns an omitted replica that was not durable when the catalog named it. The worker has to verify it,
+  /// because the catalog orders that only for resident blocks.
+  std::optional<BlockKey> take_unverified_key();
 
  private:
   std::set<BlockKey> keys_;
+  std::set<BlockKey> unverified_keys_;
   wire::PagingPosition position_;
   bool has_changed_ = false;
 };

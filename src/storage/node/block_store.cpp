@@ -325,10 +325,7 @@ void BlockStore::scrub_replicas(uint64_t budget_bytes) {
     last_scrubbed_key_ = next == entries_.end() ? BlockKey() : next->first;
     if (next == entries_.end()) return;
     auto& [key, entry] = *next;
-    // The catalog orders the verification of all but the omitted replicas.
-    if (describe_replica(key).state() != wire::REPLICA_STATE_DURABLE && !entry.needs_verification &&
-        !omitted_replicas_.contains(key))
-      continue;
+    if (describe_replica(key).state() != wire::REPLICA_STATE_DURABLE && !entry.needs_verification) continue;
     cost_bytes += std::max(entry.charged_bytes, kMinimumScrubCostBytes);
     const Result<BlockScan> scan = scan_replica(key, entry, /*counts_records=*/false);
     if (!scan.ok()) log_warning("replica scrub failed: reason={:?}", scan.status().message());
@@ -357,6 +354,18 @@ std::vector<wire::WorkerStorageReport> BlockStore::execute_omission_command(
     const wire::OmissionCommand& command) {
   return omitted_replicas_.execute_command(command, get_identity(),
                                            std::bind_front(&BlockStore::describe_replica, this));
+}
+
+uint64_t BlockStore::verify_omitted_replica() {
+  const std::optional<BlockKey> key = omitted_replicas_.take_unverified_key();
+  if (!key) return 0;
+  const uint64_t size_bytes = describe_replica(*key).size_bytes();
+  const int report_count = report_.replicas_size();
+  const Result<BlockPrefix> prefix = verify_replica(*key);
+  // The catalog needs a pass over its pages to identify the replica, so it learns only of damage.
+  if (prefix.ok() && prefix->size_bytes == size_bytes)
+    report_.mutable_replicas()->DeleteSubrange(report_count, report_.replicas_size() - report_count);
+  return std::max(size_bytes, kMinimumScrubCostBytes);
 }
 
 Status BlockStore::load_omitted_replicas() {
@@ -393,11 +402,7 @@ wire::Replica BlockStore::describe_replica(BlockKey key) const {
 }
 
 void BlockStore::report_replica(BlockKey key) {
-  if (key.writer_id == kTemporaryWriterId) return;
-  wire::Replica replica = describe_replica(key);
-  // The catalog needs a pass over its pages to identify an omitted replica, so it learns only of damage.
-  if (replica.state() != wire::REPLICA_STATE_DURABLE || !omitted_replicas_.contains(key))
-    *report_.add_replicas() = std::move(replica);
+  if (key.writer_id != kTemporaryWriterId) *report_.add_replicas() = describe_replica(key);
 }
 
 }  // namespace lockstep::storage

@@ -60,6 +60,8 @@ class BlockStore {
   ReplicaFiles& get_files() { return *files_; }
   std::vector<wire::WorkerStorageReport> make_inventory() const;
   std::vector<wire::WorkerStorageReport> execute_omission_command(const wire::OmissionCommand& command);
+  /// Verifies one omitted replica that needs it, and returns the bytes that this has cost, or 0 if none does.
+  uint64_t verify_omitted_replica();
   /// Writes the file of omitted replicas if they have changed. It needs no sync.
   Status store_omitted_replicas();
   /// Returns the changed replicas and the answers to probes and fences since the previous call.

@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kSpareCheckInterval = std::chrono::seconds(5);
 constexpr Duration kScrubInterval = std::chrono::minutes(2);
 constexpr uint64_t kScrubBudgetBytes = uint64_t{32} << 20;
+constexpr double kVerificationBytesPerSecond = 50e6;
 /// Beyond it, the oldest unanswered lookup fails.
 constexpr size_t kMaximumLookupCount = 4096;
 
@@ -76,6 +77,7 @@ void StorageNode::handle_command(const proto::StorageCommand& envelope) {
         [reports, omission](BlockStore& store) { *reports = store.execute_omission_command(omission); },
         [this, reports] {
           for (const wire::WorkerStorageReport& report : *reports) send_report(report);
+          if (!std::exchange(is_verifying_omitted_replicas_, true)) verify_omitted_replicas();
         });
   }
   // Each command is a task of its own, so that appends interleave with a long list.
@@ -94,6 +96,18 @@ void StorageNode::handle_command(const proto::StorageCommand& envelope) {
   for (const wire::MergeParts& merge : command.merges()) start_merge(merge);
   for (const proto::BlockRef& block : command.index_reads()) send_index_content(block);
   for (const proto::WorkerAddress& peer : command.expected_peers()) context_.peers.prepare_connection(peer);
+}
+
+void StorageNode::verify_omitted_replicas() {
+  const auto cost_bytes = std::make_shared<uint64_t>();
+  disk_thread_.submit_work([cost_bytes](BlockStore& store) { *cost_bytes = store.verify_omitted_replica(); },
+                           [this, cost_bytes] {
+                             is_verifying_omitted_replicas_ = *cost_bytes > 0;
+                             if (!is_verifying_omitted_replicas_) return;
+                             verification_timer_.start(
+                                 from_seconds(static_cast<double>(*cost_bytes) / kVerificationBytesPerSecond),
+                                 [this] { verify_omitted_replicas(); });
+                           });
 }
 
 void StorageNode::send_index_content(const proto::BlockRef& block) {

@@ -28,6 +28,8 @@ class StorageNode {
 
  private:
   void handle_transfer(const wire::TransferRequest& request, Payload payload, TransferCallback on_result);
+  /// Continues until none needs a verification.
+  void verify_omitted_replicas();
   void send_index_content(const proto::BlockRef& block);
   void start_merge(const wire::MergeParts& command);
   void finish_merge(uint64_t writer_id, const Result<proto::Part>& part);
@@ -51,6 +53,8 @@ class StorageNode {
   TransferServer transfer_server_;
   std::map<uint64_t, PendingOperation> merges_;  ///< By writer_id.
   Timer scrub_timer_;
+  Timer verification_timer_{loop_};
+  bool is_verifying_omitted_replicas_ = false;
   Timer spare_timer_{loop_};
 };
 

@@ -96,6 +96,11 @@ void SimulatedBlockStore::execute_omission_command(const wire::OmissionCommand& 
     if (!report.incomplete_dataset_names().empty()) kernel.count_branch("paged-out replica missing");
     send_report_(report);
   }
+  while (const std::optional<BlockKey> key = omitted_replicas_.take_unverified_key()) {
+    kernel.count_branch("omitted replica verified");
+    kernel.schedule_action(lifetime_, kernel.draw_duration(1ms, 500ms),
+                           [this, key] { run_on_disk(lifetime_, [this, key] { detect_corruption(*key); }); });
+  }
   if (kernel.draw_boolean(0.5))
     disk_.omission_file = omitted_replicas_.take_file_content().value_or(disk_.omission_file);
 }
@@ -205,8 +210,7 @@ wire::Replica SimulatedBlockStore::describe_replica(BlockKey key) const {
 void SimulatedBlockStore::report_replica(BlockKey key) {
   wire::WorkerStorageReport report;
   *report.add_replicas() = describe_replica(key);
-  if (report.replicas(0).state() != wire::REPLICA_STATE_DURABLE || !omitted_replicas_.contains(key))
-    send_report_(report);
+  send_report_(report);
 }
 
 void SimulatedBlockStore::copy_block(const wire::CopyBlock& command) {
