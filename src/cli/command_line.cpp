@@ -46,6 +46,7 @@ class CommandLine {
     add_run_command();
     add_job_commands(*app_.add_subcommand("job", "Inspect and cancel jobs"));
     add_data_commands(*app_.add_subcommand("data", "List, export and delete streams and saved datasets"));
+    add_account_commands(*app_.add_subcommand("account", "Share the cluster between groups of users"));
     CLI::App& bench = *app_.add_subcommand("bench", "Run a benchmark");
     for (const ExternalCommand& command : kExternalCommands) {
       (command.is_benchmark ? bench : app_).add_subcommand(command.name, command.description);
@@ -318,6 +319,28 @@ class CommandLine {
       command->add_option("name", name_, "The stream or dataset")->required();
   }
 
+  void add_account_commands(CLI::App& account) {
+    add_client_command(account, "list", "List the accounts and their usage",
+                       [this](Client& client) { return list_accounts(client, global_); });
+    CLI::App& set =
+        add_client_command(account, "set", "Create an account, or change the given settings",
+                           [this](Client& client) { return set_account(client, name_, account_); });
+    set.add_option("--users", account_.users, "All its users; '*' stands for those of no other account")
+        ->delimiter(',');
+    set.add_option("--slots", account_.slot_count, "Slots that its jobs can take from other work")
+        ->check(make_range(0));
+    CLI::Option* priority = set.add_option("--maximum-priority", account_.maximum_priority,
+                                           "Higher priorities are lowered to it");
+    CLI::Option* quota = add_size_option(set, "--storage-bytes", account_.storage_bytes,
+                                         "The quota of its streams and saved datasets, such as 20TB");
+    set.add_flag("--no-maximum-priority", account_.removes_maximum_priority, "Remove that limit")
+        ->excludes(priority);
+    set.add_flag("--no-storage-quota", account_.removes_storage_quota, "Remove that limit")->excludes(quota);
+    CLI::App& deletion = add_client_command(account, "delete", "Delete an account. Its jobs and data stay",
+                                            [this](Client& client) { return delete_account(client, name_); });
+    for (CLI::App* command : {&set, &deletion}) command->add_option("name", name_, "The account")->required();
+  }
+
   void add_export_options(CLI::App& command) {
     command.add_option("--output", export_.output_file, "The file to write")->required();
     command.add_option("--format", export_.format, "records (32-bit length before each), lines or raw")
@@ -338,6 +361,7 @@ class CommandLine {
   RunOptions run_;
   ExportOptions export_;
   ShareOptions share_;
+  AccountOptions account_;
   JobId job_id_;
   double timeout_seconds_ = 0;
   pid_t owner_pid_ = 0;

@@ -38,6 +38,16 @@ struct ShareOptions {
   bool revokes = false;
 };
 
+/// What is unset keeps its value.
+struct AccountOptions {
+  std::vector<std::string> users;
+  std::optional<uint32_t> slot_count;
+  std::optional<int32_t> maximum_priority;
+  std::optional<uint64_t> storage_bytes;
+  bool removes_maximum_priority = false;
+  bool removes_storage_quota = false;
+};
+
 struct ExportOptions {
   std::string output_file;
   std::string format = "records";  ///< Or "lines" or "raw".
@@ -65,6 +75,10 @@ Status show_logs(Client& client, const GlobalOptions& global, JobId job_id, bool
 Status print_explanation(Client& client, const GlobalOptions& global, JobId job_id);
 Status export_timeline(Client& client, JobId job_id, const std::string& output_file);
 Status run_program(const GlobalOptions& global, const RunOptions& options);
+
+Status set_account(Client& client, const std::string& name, const AccountOptions& options);
+Status delete_account(Client& client, const std::string& name);
+Status list_accounts(Client& client, const GlobalOptions& global);
 
 Status list_datasets(Client& client, const GlobalOptions& global, const std::string& name_prefix);
 Status share_datasets(Client& client, const std::string& name, const ShareOptions& options);

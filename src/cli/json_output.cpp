@@ -14,7 +14,7 @@ Json convert_all(const std::vector<Element>& elements, Json (*convert_element)(c
   return array;
 }
 
-Json convert_optional(std::optional<uint32_t> value) { return value ? Json(*value) : Json(); }
+Json convert_optional(const auto& value) { return value ? Json(*value) : Json(); }
 
 Json convert_rank(const ProcessInfo& rank) {
   return {{"rank", rank.index}, {"worker_id", rank.worker_id}, {"pid", rank.pid}};
@@ -29,6 +29,7 @@ Json convert_attempt(const AttemptInfo& attempt) {
           {"state", to_string(attempt.state)},
           {"restored_round", attempt.restored_round},
           {"abort_reason", attempt.abort_reason},
+          {"is_preempted", attempt.is_preempted},
           {"failed_rank", convert_optional(attempt.failed_rank)},
           {"failed_worker_id", convert_optional(attempt.failed_worker_id)},
           {"log_tail", attempt.log_tail},
@@ -102,6 +103,16 @@ Json convert_worker(const WorkerInfo& worker) {
           {"labels", worker.labels}};
 }
 
+Json convert_account(const AccountInfo& info) {
+  return {{"name", info.account.name},
+          {"users", info.account.users},
+          {"guaranteed_slot_count", info.account.guaranteed_slot_count},
+          {"used_slot_count", info.used_slot_count},
+          {"maximum_priority", convert_optional(info.account.maximum_priority)},
+          {"storage_quota_bytes", convert_optional(info.account.storage_quota_bytes)},
+          {"stored_bytes", info.stored_bytes}};
+}
+
 Json convert_dataset(const DatasetInfo& dataset) {
   return {{"name", dataset.name},
           {"user", dataset.user},
@@ -137,12 +148,17 @@ void print_json(const StartedCluster& cluster) {
 void print_json(const ClusterInfo& cluster) {
   print_document({{"coordinators", convert_all(cluster.coordinators, convert_coordinator)},
                   {"workers", convert_all(cluster.workers, convert_worker)},
+                  {"accounts", convert_all(cluster.accounts, convert_account)},
                   {"replication_factor", cluster.replication_factor},
                   {"stream_replication_factor", cluster.stream_replication_factor},
                   {"dashboard_url", cluster.dashboard_url},
                   {"metrics_token", cluster.metrics_token},
                   {"warnings", cluster.warnings},
                   {"metrics", cluster.metrics}});
+}
+
+void print_json(const std::vector<AccountInfo>& accounts) {
+  print_document({{"accounts", convert_all(accounts, convert_account)}});
 }
 
 void print_json(const JobInfo& job) {

@@ -12,12 +12,14 @@ struct StartedCluster {
 
 void print_text(const StartedCluster& cluster);
 void print_text(const ClusterInfo& cluster);
+void print_text(const std::vector<AccountInfo>& accounts);
 void print_text(const JobInfo& job);
 void print_text(const std::vector<JobInfo>& jobs);
 void print_text(const std::vector<DatasetInfo>& datasets);
 
 void print_json(const StartedCluster& cluster);
 void print_json(const ClusterInfo& cluster);
+void print_json(const std::vector<AccountInfo>& accounts);
 void print_json(const JobInfo& job);
 void print_json(const std::vector<JobInfo>& jobs);
 void print_json(const std::vector<DatasetInfo>& datasets);

@@ -101,6 +101,10 @@ void print_text(const ClusterInfo& cluster) {
   }
   fmt::print("\n");
   print_table(rows);
+  if (!cluster.accounts.empty()) {
+    fmt::print("\n");
+    print_text(cluster.accounts);
+  }
   fmt::print("\nReplicas: {} of checkpoints and output, {} of streams\n", cluster.replication_factor,
              cluster.stream_replication_factor);
   fmt::print("{}", prefix_lines("Dashboard: ", cluster.dashboard_url));
@@ -109,6 +113,19 @@ void print_text(const ClusterInfo& cluster) {
     if (!worker.health_reason.empty())
       fmt::print("Worker {} is {}: {}\n", worker.worker_id, worker.health, worker.health_reason);
   }
+}
+
+void print_text(const std::vector<AccountInfo>& accounts) {
+  std::vector<Row> rows = {make_row("ACCOUNT", "GUARANTEED_SLOTS", "USED_SLOTS", "MAXIMUM_PRIORITY",
+                                    "QUOTA_GB", "STORED_GB", "USERS")};
+  for (const auto& [account, used_slot_count, stored_bytes] : accounts) {
+    rows.push_back(
+        make_row(account.name, account.guaranteed_slot_count, used_slot_count,
+                 account.maximum_priority ? std::to_string(*account.maximum_priority) : "none",
+                 account.storage_quota_bytes ? format_gigabytes(*account.storage_quota_bytes) : "none",
+                 format_gigabytes(stored_bytes), fmt::format("{}", fmt::join(account.users, ","))));
+  }
+  print_table(rows);
 }
 
 void print_text(const JobInfo& job) {

@@ -32,6 +32,18 @@ Json convert_progress(const proto::Progress& progress) {
           {"metrics", convert_metrics(progress.metrics())}};
 }
 
+Json convert_account(const proto::AccountInfo& info) {
+  const proto::Account& account = info.account();
+  return {{"name", account.name()},
+          {"users", account.users()},
+          {"guaranteed_slot_count", account.guaranteed_slot_count()},
+          {"used_slot_count", info.used_slot_count()},
+          {"maximum_priority", account.has_maximum_priority() ? Json(account.maximum_priority()) : Json()},
+          {"storage_quota_bytes",
+           account.has_storage_quota_bytes() ? Json(account.storage_quota_bytes()) : Json()},
+          {"stored_bytes", info.stored_bytes()}};
+}
+
 Json convert_worker(const proto::WorkerInfo& worker) {
   return {{"worker_id", worker.address().worker_id()},
           {"host", worker.address().host()},
@@ -120,6 +132,7 @@ std::string format_overview(const proto::ClusterInfo& cluster, const proto::JobL
                              {"replication_factor", cluster.replication_factor()},
                              {"metrics", convert_metrics(cluster.metrics())},
                              {"workers", convert_each(cluster.workers(), convert_worker)},
+                             {"accounts", convert_each(cluster.accounts(), convert_account)},
                              {"jobs", convert_each(jobs.jobs(), convert_job_summary)}});
 }
 

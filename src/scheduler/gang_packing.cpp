@@ -11,6 +11,17 @@ WorkerSlots limit_to_missing(const WaitingGang& gang, WorkerSlots slots) {
   return {slots.worker_id, std::min(slots.slot_count, gang.count_missing_slots())};
 }
 
+/// A ready gang evicts the tasks on the slots that it takes, so a lender keeps those to which it has no
+/// right.
+const WorkerRanking& get_donor_slots(const WaitingGang& gang, const Reservation& donor) {
+  const EffectivePriority priority = gang.reservation.priority;
+  const bool borrows = gang.request.is_ready && !donor.is_ready;
+  if (borrows && donor.priority > priority) return donor.idle_slots;
+  const bool keeps_own_tasks =
+      (borrows && donor.priority == priority) || !donor.job->guaranteed_tasks.empty();
+  return keeps_own_tasks ? donor.lendable_slots : donor.slots;
+}
+
 /// Calls `reserve`, which removes its argument from `ranking`, until the gang or `ranking` is exhausted.
 template <typename Reserve>
 void reserve_from_ranking(const WaitingGang& gang, const WorkerRanking& ranking, Reserve reserve) {
@@ -39,7 +50,7 @@ void reserve_free_slots(SlotLedger& ledger, WaitingGang& gang, const WorkerTier&
 
 void reserve_donor_slots(SlotLedger& ledger, WaitingGang& gang, const WorkerTier& tier, Reservation& donor) {
   if (gang.count_missing_slots() == 0) return;
-  for (const WorkerSlots& slots : donor.slots.list_descending()) {
+  for (const WorkerSlots& slots : get_donor_slots(gang, donor).list_descending()) {
     if (!tier.contains(slots.worker_id)) continue;
     ledger.transfer_slots(donor, gang.reservation, limit_to_missing(gang, slots));
     if (gang.count_missing_slots() == 0) return;
@@ -49,7 +60,7 @@ void reserve_donor_slots(SlotLedger& ledger, WaitingGang& gang, const WorkerTier
 /// Takes the youngest tasks, which lose the least work. The oldest therefore finish even if gangs keep
 /// arriving.
 void reserve_task_slots(SlotLedger& ledger, WaitingGang& gang, const WorkerTable& workers,
-                        const WorkerTier& tier, int32_t priority) {
+                        const WorkerTier& tier, EffectivePriority priority) {
   std::vector<std::pair<AllocationId, WorkerId>> tasks;
   for (const auto& [count, worker_id] : tier.task_slots_by_priority.at(priority).get_entries()) {
     for (const AllocationId task : workers.find_worker(worker_id)->tasks_by_priority.at(priority))
@@ -64,8 +75,9 @@ void reserve_task_slots(SlotLedger& ledger, WaitingGang& gang, const WorkerTable
 }
 
 /// Raises the reservation's slots on one worker of `tier` to `node.slot_count`.
-void reserve_node(SlotLedger& ledger, Reservation& reservation, const WorkerTier& tier,
+void reserve_node(SlotLedger& ledger, WaitingGang& gang, const WorkerTier& tier,
                   std::span<Reservation* const> donors, WorkerSlots node) {
+  Reservation& reservation = gang.reservation;
   const auto select_slots = [&](const WorkerRanking& source) {
     const uint32_t held_count = std::min(node.slot_count, reservation.slots.get_count(node.worker_id));
     return WorkerSlots{node.worker_id,
@@ -74,21 +86,21 @@ void reserve_node(SlotLedger& ledger, Reservation& reservation, const WorkerTier
   if (const WorkerSlots slots = select_slots(tier.free_slots); slots.slot_count > 0)
     ledger.reserve_free_slots(reservation, slots);
   for (Reservation* donor : donors) {
-    if (const WorkerSlots slots = select_slots(donor->slots); slots.slot_count > 0)
+    if (const WorkerSlots slots = select_slots(get_donor_slots(gang, *donor)); slots.slot_count > 0)
       ledger.transfer_slots(*donor, reservation, slots);
   }
   const auto& levels = tier.task_slots_by_priority;
-  for (auto level = levels.begin(); level != levels.end();) {
-    const int32_t priority = level->first;
+  for (auto level = levels.begin(); level != levels.end() && level->first < reservation.priority;) {
+    const EffectivePriority priority = level->first;
     if (const WorkerSlots slots = select_slots(level->second); slots.slot_count > 0)
       ledger.reserve_task_slots(reservation, slots, priority);
     level = levels.upper_bound(priority);  // The reservation may have erased `level`.
   }
 }
 
-uint64_t count_reserved_slots(const Reservation& reservation, const WorkerTier& tier) {
+uint64_t count_slots_in_tier(const WorkerRanking& slots, const WorkerTier& tier) {
   uint64_t count = 0;
-  for (const auto& [slot_count, worker_id] : reservation.slots.get_entries())
+  for (const auto& [slot_count, worker_id] : slots.get_entries())
     count += tier.contains(worker_id) ? slot_count : 0;
   return count;
 }
@@ -123,7 +135,7 @@ RankPacking plan_ranks(const WaitingGang& gang, const SlotSources& sources) {
 }  // namespace
 
 WorkerOffer make_offer(const WaitingGang& gang, const SlotSources& sources, WorkerId worker_id,
-                       uint32_t extra_slot_count) {
+                       uint32_t extra_slot_count, const DeviceAmounts& released_devices) {
   const WorkerEntry* worker = sources.workers.find_worker(worker_id);
   if (worker == nullptr) return {};
   const uint32_t held_count = gang.reservation.slots.get_count(worker_id);
@@ -131,12 +143,13 @@ WorkerOffer make_offer(const WaitingGang& gang, const SlotSources& sources, Work
   for (const WorkerTier& tier : sources.tiers) {
     if (!tier.contains(worker_id)) continue;
     count += tier.free_slots.get_count(worker_id);
-    for (const Reservation* donor : sources.donors) count += donor->slots.get_count(worker_id);
+    for (const Reservation* donor : sources.donors)
+      count += get_donor_slots(gang, *donor).get_count(worker_id);
     for (const auto& [priority, tasks] : tier.task_slots_by_priority)
-      count += priority < gang.job->policy.priority ? tasks.get_count(worker_id) : 0;
+      count += priority < gang.reservation.priority ? tasks.get_count(worker_id) : 0;
   }
   DeviceAmounts devices = worker->devices;
-  devices -= worker->gang_devices;
+  devices -= DeviceAmounts(worker->gang_devices) -= released_devices;
   const auto is_donor = [&](const Reservation* other) {
     return std::ranges::count(sources.donors, other) > 0;
   };
@@ -145,7 +158,8 @@ WorkerOffer make_offer(const WaitingGang& gang, const SlotSources& sources, Work
       devices -= DeviceAmounts::for_slots(other->rank_resources, other->slots.get_count(worker_id));
   }
   for (const Reservation* other : worker->loading_reservations) {
-    if (other != &gang.reservation && !(sources.preempts_loading_donors && is_donor(other)))
+    if (other != &gang.reservation &&
+        !(sources.preempts_loading_donors && is_donor(other) && other->priority <= gang.reservation.priority))
       devices -= other->get_loading_devices(worker_id);
   }
   const RankResources& resources = gang.request.rank_resources;
@@ -177,16 +191,17 @@ bool can_complete_reservation(const WaitingGang& gang, const SlotSources& source
   const uint32_t missing_count = gang.count_missing_slots();
   uint64_t available_count = 0;
   for (const WorkerTier& tier : sources.tiers)
-    available_count += tier.count_available_slots(gang.job->policy.priority);
+    available_count += tier.count_available_slots(gang.reservation.priority);
 
   // The totals decide most cases without a scan of the donors' workers.
   uint64_t upper_bound = available_count;
-  for (const Reservation* donor : sources.donors) upper_bound += donor->slots.get_total();
+  for (const Reservation* donor : sources.donors) upper_bound += get_donor_slots(gang, *donor).get_total();
   if (upper_bound < missing_count) return false;
 
   for (const Reservation* donor : sources.donors) {
     if (available_count >= missing_count) break;
-    for (const WorkerTier& tier : sources.tiers) available_count += count_reserved_slots(*donor, tier);
+    for (const WorkerTier& tier : sources.tiers)
+      available_count += count_slots_in_tier(get_donor_slots(gang, *donor), tier);
   }
   return available_count >= missing_count;
 }
@@ -198,14 +213,15 @@ void grow_reservation(SlotLedger& ledger, WaitingGang& gang, const SlotSources& 
     if (gang.count_missing_slots() == 0) return;
     reserve_free_slots(ledger, gang, tier);
     for (Reservation* donor : sources.donors) reserve_donor_slots(ledger, gang, tier, *donor);
-    while (gang.count_missing_slots() > 0 && !tier.task_slots_by_priority.empty()) {
-      const int32_t lowest_priority = tier.task_slots_by_priority.begin()->first;
-      if (lowest_priority >= gang.job->policy.priority) break;
-      // The tasks that produce its input end before the gang starts, so their slots cost no eviction.
-      if (!gang.request.is_ready)
-        ledger.reserve_owner_task_slots(gang.reservation, tier, gang.count_missing_slots());
-      reserve_task_slots(ledger, gang, sources.workers, tier, lowest_priority);
-    }
+    const auto has_evictable_tasks = [&] {
+      return gang.count_missing_slots() > 0 && !tier.task_slots_by_priority.empty() &&
+             tier.task_slots_by_priority.begin()->first < gang.reservation.priority;
+    };
+    // The tasks that produce its input end before the gang starts, so their slots cost no eviction.
+    if (!gang.request.is_ready && has_evictable_tasks())
+      ledger.reserve_owner_task_slots(gang.reservation, tier, gang.count_missing_slots());
+    while (has_evictable_tasks())
+      reserve_task_slots(ledger, gang, sources.workers, tier, tier.task_slots_by_priority.begin()->first);
   }
 }
 
@@ -220,9 +236,10 @@ uint64_t count_obtainable_slots(const WaitingGang& gang, const SlotSources& sour
     return count;
   }
   for (const WorkerTier& tier : sources.tiers) {
-    count +=
-        tier.count_available_slots(gang.job->policy.priority) + count_reserved_slots(gang.reservation, tier);
-    for (const Reservation* donor : sources.donors) count += count_reserved_slots(*donor, tier);
+    count += tier.count_available_slots(gang.reservation.priority) +
+             count_slots_in_tier(gang.reservation.slots, tier);
+    for (const Reservation* donor : sources.donors)
+      count += count_slots_in_tier(get_donor_slots(gang, *donor), tier);
   }
   return count;
 }
@@ -233,7 +250,7 @@ void move_reservation(SlotLedger& ledger, WaitingGang& gang, const SlotSources& 
   WorkerRanking excess_slots = reservation.slots;
   for (const WorkerSlots& node : nodes) {
     for (const WorkerTier& tier : sources.tiers) {
-      if (tier.contains(node.worker_id)) reserve_node(ledger, reservation, tier, sources.donors, node);
+      if (tier.contains(node.worker_id)) reserve_node(ledger, gang, tier, sources.donors, node);
     }
     excess_slots.set_count(node.worker_id, reservation.slots.get_count(node.worker_id) - node.slot_count);
   }
@@ -288,7 +305,8 @@ void allocate_reservation(SlotLedger& ledger, WaitingGang& gang, std::vector<Wor
   }
   ledger.clear_reservation(reservation);
   const AllocationId allocation_id =
-      ledger.allocate_gang(*gang.job, reservation.stage, nodes, reservation.rank_resources);
+      ledger.allocate_gang({reservation.stage, gang.job, nodes, reservation.rank_resources,
+                            reservation.progress, reservation.priority.is_guaranteed});
   decisions.gangs.push_back(
       {allocation_id, reservation.stage, convert_to_ranks(std::move(nodes), reservation.rank_resources)});
 }

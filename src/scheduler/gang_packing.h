@@ -16,9 +16,9 @@ struct SlotSources {
   bool preempts_loading_donors = false;  ///< Whether the GPUs and memory of their attempts are available.
 };
 
-/// Counts `extra_slot_count` further slots of the worker as obtainable.
+/// Counts `extra_slot_count` further slots of the worker as obtainable, and `released_devices` of its gangs.
 WorkerOffer make_offer(const WaitingGang& gang, const SlotSources& sources, WorkerId worker_id,
-                       uint32_t extra_slot_count = 0);
+                       uint32_t extra_slot_count = 0, const DeviceAmounts& released_devices = {});
 
 /// Counts the slots that the gang's ranks could use if the workers of `tiers` ran nothing.
 uint64_t count_capacity_slots(const WaitingGang& gang, const WorkerTable& workers,

@@ -6,18 +6,6 @@
 #include "scheduler/scheduling_pass.h"
 
 namespace lockstep::scheduling {
-namespace {
-
-/// Whether the blocked gang `earlier` accumulates what `later` waits for. Otherwise gangs behind both could
-/// keep taking it. A larger rank claims nothing on the workers that are too small for it.
-bool claims_resources_of(const WaitingGang& earlier, const WaitingGang& later) {
-  const RankResources& first = earlier.request.rank_resources;
-  const RankResources& second = later.request.rank_resources;
-  return earlier.job->pool == later.job->pool && first.core_count <= second.core_count &&
-         first.gpu_count <= second.gpu_count && first.memory_bytes <= second.memory_bytes;
-}
-
-}  // namespace
 
 std::span<const WorkerTier> SchedulingPass::select_tiers(const WaitingGang& gang,
                                                          bool accepts_degraded) const {
@@ -27,54 +15,6 @@ std::span<const WorkerTier> SchedulingPass::select_tiers(const WaitingGang& gang
          count_capacity_slots(gang, workers_, tiers.first(tier_count)) < gang.slot_count)
     ++tier_count;
   return tiers.first(tier_count);
-}
-
-uint64_t SchedulingPass::count_usable_slots(const WaitingGang& gang) const {
-  const std::span<const WorkerTier> tiers = gang.job->pool->tiers;
-  // A gang that has had its slots does not wait for other jobs again.
-  const bool starts_at_once =
-      gang.request.is_ready && (gang.request.is_retry || gang.was_complete || gang.request.shrinks_at_once);
-  uint64_t count = starts_at_once
-                       ? count_obtainable_slots(gang, {workers_, tiers.first(1), later_reservations_})
-                       : count_capacity_slots(gang, workers_, tiers.first(1));
-  for (const auto& [severity, worker_id] : tiers[WorkerPool::kDegradedTier].severities.get_entries()) {
-    // A gang that needs a worker for its minimum gains nothing by using only some of its slots.
-    if (severity >= gang.request.shrink_severity &&
-        count >= gang.convert_to_slots(gang.request.minimum_rank_count))
-      break;
-    const WorkerEntry& worker = workers_.get_worker(worker_id);
-    count += starts_at_once
-                 ? count_obtainable_slots(gang, {workers_, tiers, later_reservations_}, worker_id)
-                 : count_fitting_slots(gang.request.rank_resources, worker.slot_count, worker.devices);
-  }
-  return count;
-}
-
-void SchedulingPass::resize_gang(WaitingGang& gang) {
-  const GangRequest& request = gang.request;
-  if (request.minimum_rank_count > 0) {
-    const uint64_t usable_count = count_usable_slots(gang);
-    const uint64_t rank_count = (usable_count - std::min(usable_count, count_producer_slots(gang))) /
-                                request.rank_resources.core_count;
-    gang.slot_count = std::clamp<uint64_t>(rank_count * request.rank_resources.core_count,
-                                           gang.convert_to_slots(request.minimum_rank_count),
-                                           gang.convert_to_slots(request.rank_count));
-  }
-  release_unhealthy_slots(gang);
-}
-
-void SchedulingPass::release_unhealthy_slots(WaitingGang& gang) {
-  const std::vector<WorkerSlots> unhealthy_slots = list_unhealthy_slots(gang.reservation);
-  if (unhealthy_slots.empty()) return;
-  const SlotSources healthy_sources{workers_, std::span(gang.job->pool->tiers).first(1)};
-  uint64_t obtainable_count = count_obtainable_slots(gang, healthy_sources);
-  for (const WorkerSlots& slots : unhealthy_slots) obtainable_count += slots.slot_count;
-  for (const WorkerSlots& slots : unhealthy_slots) {
-    if (obtainable_count <= gang.slot_count) break;
-    const uint32_t count = std::min<uint64_t>(slots.slot_count, obtainable_count - gang.slot_count);
-    ledger_.unreserve_slots(gang.reservation, {slots.worker_id, count});
-    obtainable_count -= count;
-  }
 }
 
 bool SchedulingPass::has_waiting_producer_gang(StageKey stage) const {
@@ -93,6 +33,8 @@ std::optional<GangWaitState> SchedulingPass::find_ineligibility(const WaitingGan
       (producers != nullptr &&
        gang.slot_count + producers->slot_count > gang.job->pool->get_live_slot_count()))
     return GangWaitState::kExceedsLiveCapacity;
+  if (gang.slot_count + count_input_slots(gang) > gang.job->pool->get_live_slot_count())
+    return GangWaitState::kExceedsSpareCapacity;
   return std::nullopt;
 }
 
@@ -100,22 +42,29 @@ void SchedulingPass::serve_gang(WaitingGang& gang) {
   std::erase(later_reservations_, &gang.reservation);
   WaitingGang* producers = queues_.find_producers(gang);
   if (producers != nullptr) std::erase(later_reservations_, &producers->reservation);
+  unserved_guaranteed_slot_count_ -= gang.guaranteed_slot_count;
   if (gang.reservation.is_loading()) return serve_loading_gang(gang);
   resize_gang(gang);
+  if (producers != nullptr) producers->reservation.priority = gang.reservation.priority;
   if (const std::optional<GangWaitState> state = find_ineligibility(gang)) {
     gang.blocked_time.reset();
     return suspend_gang(gang, *state);
   }
   if (!gang.blocked_time) gang.blocked_time = now_;
-  const SlotSources sources{workers_,
-                            select_tiers(gang, now_ - *gang.blocked_time >= options_.avoidance_timeout),
-                            later_reservations_};
-  if (gang.request.can_load && !gang.request.is_ready && try_follow_predecessor(gang, sources)) return;
+  std::vector<Reservation*> donors = list_donors(gang, /*borrows=*/false);
+  SlotSources sources{workers_, select_tiers(gang, now_ - *gang.blocked_time >= options_.avoidance_timeout),
+                      donors};
+  const bool loads = gang.request.can_load && !gang.request.is_ready;
+  if (loads && try_follow_predecessor(gang, sources)) return;
   // The ranks choose first, because any slot suits a task.
   if (producers != nullptr && !can_complete_reservation(gang, sources))
     ledger_.clear_reservation(producers->reservation);
   if (can_complete_gang(gang, sources)) return complete_gang(gang, sources);
-  if (gang.request.is_ready && try_displace_gangs(gang, sources.tiers)) return;
+  if (loads && try_load_on_used_slots(gang, sources)) return;
+  if (gang.request.is_ready && !(unready_reservations_.empty() && later_reservations_.empty())) {
+    sources.donors = donors = list_donors(gang, /*borrows=*/true);
+    if (try_borrow_slots(gang, sources)) return;
+  }
   if (may_accumulate(gang)) {
     accumulate_slots(gang, sources);
   } else if (!try_backfill(gang, sources.tiers)) {
@@ -125,37 +74,33 @@ void SchedulingPass::serve_gang(WaitingGang& gang) {
 
 void SchedulingPass::suspend_gang(WaitingGang& gang, GangWaitState state) {
   gang.state = state;
+  gang.preemption_start_time.reset();
   ledger_.clear_reservation(gang.reservation);
   if (WaitingGang* producers = queues_.find_producers(gang))
     ledger_.clear_reservation(producers->reservation);
 }
 
 bool SchedulingPass::can_complete_gang(const WaitingGang& gang, const SlotSources& sources) const {
-  return can_complete_reservation(gang, sources) && can_complete_producers(gang, sources.donors);
+  if (!can_complete_reservation(gang, sources) || !can_complete_producers(gang, sources.donors)) return false;
+  const uint32_t input_slot_count = count_input_slots(gang);
+  return input_slot_count == 0 ||
+         gang.slot_count + input_slot_count <= gang.job->pool->count_slots_without_gangs();
 }
 
-std::vector<Reservation*> SchedulingPass::list_overtaken_reservations(const WaitingGang& gang) const {
-  std::vector<Reservation*> donors = later_reservations_;
-  std::ranges::copy_if(unready_reservations_, std::back_inserter(donors), [&](const Reservation* other) {
-    if (other->defers_slots) return other->job->policy.priority <= gang.job->policy.priority;
-    // A job's own tasks have no protection against evictions from its reservation.
-    return gang.request.reserves_slots && other->job->used_slot_count == 0 &&
-           other->job->has_user_and_priority_of(*gang.job);
-  });
-  return donors;
-}
-
-bool SchedulingPass::try_displace_gangs(WaitingGang& gang, std::span<const WorkerTier> tiers) {
-  const std::vector<Reservation*> donors = list_overtaken_reservations(gang);
-  SlotSources sources{workers_, tiers, donors};
-  if (donors.size() == later_reservations_.size() || !can_complete_gang(gang, sources)) {
+bool SchedulingPass::try_borrow_slots(WaitingGang& gang, SlotSources sources) {
+  const std::span<Reservation* const> donors = sources.donors;
+  if (!can_complete_gang(gang, sources)) {
     sources.preempts_loading_donors = true;
     if (gang.needs_only_slots() || std::ranges::none_of(donors, &Reservation::is_loading) ||
         !can_complete_gang(gang, sources))
       return false;
   }
+  std::vector<Reservation*> victims;
+  std::ranges::copy_if(donors, std::back_inserter(victims), [&](const Reservation* donor) {
+    return donor->priority <= gang.reservation.priority;
+  });
   complete_gang(gang, sources);
-  if (sources.preempts_loading_donors) preempt_loading_donors(decisions_.gangs.back(), donors);
+  if (sources.preempts_loading_donors) preempt_loading_donors(decisions_.gangs.back(), victims);
   return true;
 }
 
@@ -198,12 +143,8 @@ void SchedulingPass::admit_gang(WaitingGang& gang, GangWaitState state) {
   if (!gang.request.is_ready) unready_reservations_.push_back(&gang.reservation);
 }
 
-bool SchedulingPass::may_accumulate(const WaitingGang& gang) const {
-  if (std::ranges::any_of(accumulations_, [&](const Accumulation& earlier) {
-        return claims_resources_of(*earlier.gang, gang);
-      }))
-    return false;
-  if (gang.admission_number || gang.request.is_retry) return true;
+bool SchedulingPass::may_admit(const WaitingGang& gang) const {
+  if (gang.admission_number || gang.request.is_retry || gang.guaranteed_slot_count > 0) return true;
   return decisions_.evictions.empty() &&
          std::none_of(blocked_task_jobs_.begin(), blocked_task_jobs_.end(), [&](const JobEntry* job) {
            return job->pool == gang.job->pool && job->share != gang.job->share;
@@ -212,15 +153,23 @@ bool SchedulingPass::may_accumulate(const WaitingGang& gang) const {
 
 void SchedulingPass::accumulate_slots(WaitingGang& gang, const SlotSources& sources) {
   grow_reservation(ledger_, gang, sources);
-  if (WaitingGang* producers = queues_.find_producers(gang);
-      producers != nullptr && can_complete_reservation(gang, sources))
+  WaitingGang* producers = queues_.find_producers(gang);
+  if (producers != nullptr && can_complete_reservation(gang, sources))
     reserve_producer_slots(*producers, sources.donors);
   admit_gang(gang, GangWaitState::kAccumulating);
-  accumulations_.push_back({&gang, compute_backfill_budget(gang)});
+  SlotSources all_sources = sources;
+  all_sources.preempts_loading_donors = true;
+  const uint64_t slot_count = gang.slot_count + count_producer_slots(gang) + count_input_slots(gang) -
+                              (producers == nullptr ? 0 : producers->reservation.slots.get_total());
+  const bool preempts =
+      gang.request.is_ready && preempt_gangs(gang, all_sources, slot_count, gang.preemption_start_time);
+  accumulations_.push_back({&gang, preempts ? 0 : compute_backfill_budget(gang)});
 }
 
 uint64_t SchedulingPass::compute_backfill_budget(WaitingGang& gang) const {
-  if (gang.request.reserves_slots || gang.request.is_retry || !gang.needs_only_slots() ||
+  const GangRequest& request = gang.request;
+  const bool is_urgent = (request.reserves_slots || request.is_retry) && !request.was_preempted;
+  if (is_urgent || !request.is_ready || gang.reservation.priority.is_guaranteed || !gang.needs_only_slots() ||
       count_producer_slots(gang) > 0)
     return 0;
   std::erase_if(gang.backfilled_gangs,
@@ -239,7 +188,7 @@ bool SchedulingPass::try_backfill(WaitingGang& gang, std::span<const WorkerTier>
   for (auto& [blocked_gang, backfill_slot_budget] : accumulations_) {
     const std::array donors{&blocked_gang->reservation};
     if (gang.slot_count > backfill_slot_budget ||
-        gang.job->policy.priority < blocked_gang->job->policy.priority ||
+        gang.reservation.priority < blocked_gang->reservation.priority ||
         !can_complete_gang(gang, {workers_, tiers, donors}))
       continue;
     backfill_slot_budget -= gang.slot_count;

@@ -36,8 +36,6 @@ std::vector<WorkerSlots> pack_offers(const WaitingGang& gang, std::vector<Worker
   return std::move(packing.nodes);
 }
 
-bool is_in_tier(WorkerId worker_id, const WorkerTier& tier) { return tier.contains(worker_id); }
-
 std::vector<WorkerOffer> list_loading_offers(const WaitingGang& gang, const SlotSources& sources,
                                              const WorkerRanking& predecessor_slots) {
   std::vector<WorkerOffer> offers;
@@ -83,6 +81,34 @@ std::vector<WorkerSlots> select_shared_nodes(const WaitingGang& gang, const Slot
   });
   std::vector<WorkerSlots> nodes = pack_offers(gang, std::move(predecessor_offers));
   return nodes.empty() ? pack_offers(gang, std::move(offers)) : nodes;
+}
+
+std::vector<WorkerSlots> select_overlapping_nodes(const WaitingGang& gang, const SlotSources& sources,
+                                                  const WorkerRanking& claimable_slots,
+                                                  const WorkerRanking& preemptible_slots) {
+  std::vector<std::tuple<WorkerCondition, int64_t, uint32_t, WorkerId>> workers;
+  for (const WorkerTier& tier : sources.tiers) {
+    for (const auto& [slot_count, worker_id] : tier.total_slots.get_entries()) {
+      const WorkerEntry& worker = *sources.workers.find_worker(worker_id);
+      int64_t excess_count =
+          int64_t{worker.gang_slot_count} - preemptible_slots.get_count(worker_id) - slot_count;
+      for (const Reservation* other : worker.loading_reservations)
+        excess_count += other->loading_slots.get_count(worker_id);
+      workers.emplace_back(worker.condition, excess_count, worker.gang_slot_count, worker_id);
+    }
+  }
+  std::ranges::sort(workers);
+  std::vector<WorkerSlots> nodes;
+  uint32_t missing_count = gang.slot_count;
+  for (const auto& [condition, excess_count, gang_slot_count, worker_id] : workers) {
+    const WorkerOffer offer = make_offer(gang, sources, worker_id, claimable_slots.get_count(worker_id));
+    const uint32_t count = std::min(offer.usable_slot_count, missing_count);
+    if (count > 0) nodes.push_back({worker_id, count});
+    missing_count -= count;
+    if (missing_count == 0) break;
+  }
+  std::ranges::sort(nodes, {}, &WorkerSlots::worker_id);
+  return nodes;
 }
 
 uint32_t count_obtainable_loading_slots(const WaitingGang& gang, const SlotSources& sources) {

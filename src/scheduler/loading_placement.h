@@ -17,6 +17,13 @@ std::vector<WorkerSlots> select_loading_nodes(const WaitingGang& gang, const Slo
 std::vector<WorkerSlots> select_shared_nodes(const WaitingGang& gang, const SlotSources& sources,
                                              const WorkerRanking& predecessor_slots);
 
+/// For a gang that cannot complete a reservation: selects nodes that also use the `claimable_slots` of
+/// running gangs, of which `preemptible_slots` are a part. It prefers those that the fewest other attempts
+/// will need. Returns as many slots as there are, up to the gang's slot_count.
+std::vector<WorkerSlots> select_overlapping_nodes(const WaitingGang& gang, const SlotSources& sources,
+                                                  const WorkerRanking& claimable_slots,
+                                                  const WorkerRanking& preemptible_slots);
+
 /// Counts the slots of the gang's loading nodes that it has reserved or could take from `sources`.
 uint32_t count_obtainable_loading_slots(const WaitingGang& gang, const SlotSources& sources);
 /// Changes the reservation to exactly those slots.

@@ -111,7 +111,7 @@ std::set<WorkerId> select_spare_workers(const WaitingGang& gang, const WorkerTab
   std::ranges::for_each(gang.request.spare_workers, try_add_spare);
   search_ranking(sources.tiers.front().free_slots);
   for (const auto& [priority, tasks] : sources.tiers.front().task_slots_by_priority) {
-    if (priority < gang.job->policy.priority) search_ranking(tasks);
+    if (priority < gang.reservation.priority) search_ranking(tasks);
   }
   return spare_ids;
 }

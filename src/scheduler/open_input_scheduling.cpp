@@ -1,5 +1,6 @@
 // The part of a SchedulingPass for gangs whose input is still growing: loading attempts and producers' slots.
 #include <algorithm>
+#include <functional>
 
 #include "lockstep/status.h"
 #include "scheduler/loading_placement.h"
@@ -20,14 +21,46 @@ bool SchedulingPass::try_follow_predecessor(WaitingGang& gang, const SlotSources
   const bool has_loading_predecessor = std::ranges::any_of(queues_.gangs, [&](const auto& entry) {
     return entry.second.reservation.is_loading() && entry.second.job->has_user_and_priority_of(*gang.job);
   });
-  if (has_loading_predecessor) {
+  const WorkerRanking predecessor_slots =
+      has_loading_predecessor ? WorkerRanking() : ledger_.list_predecessor_slots(*gang.job);
+  // After an eviction, may_admit is decided by the next pass.
+  if (has_loading_predecessor || (!predecessor_slots.empty() && !decisions_.evictions.empty())) {
     suspend_gang(gang, GangWaitState::kAwaitingPredecessor);
     return true;
   }
-  const WorkerRanking predecessor_slots = ledger_.list_predecessor_slots(*gang.job);
   if (predecessor_slots.empty() || !may_accumulate(gang)) return false;
   std::vector<WorkerSlots> nodes = select_shared_nodes(gang, sources, predecessor_slots);
   if (nodes.empty()) return false;
+  start_loading(gang, sources, std::move(nodes));
+  return true;
+}
+
+bool SchedulingPass::try_load_on_used_slots(WaitingGang& gang, const SlotSources& sources) {
+  if (!may_admit(gang)) return false;
+  WorkerRanking preemptible_slots;
+  std::set<const RunningGang*> victims;
+  for (const Victim& victim : list_preemptible_gangs(*gang.job, /*is_guaranteed=*/false)) {
+    victims.insert(victim.gang);
+    for (const WorkerSlots& node : victim.gang->nodes)
+      preemptible_slots.add_count(node.worker_id, node.slot_count);
+  }
+  // A gang that has loaded is one of a series of short ones.
+  WorkerRanking claimable_slots = preemptible_slots;
+  for (const auto& [allocation_id, other] : ledger_.get_gangs()) {
+    if (!other.job->defers_slots || victims.contains(&other)) continue;
+    for (const WorkerSlots& node : other.nodes) claimable_slots.add_count(node.worker_id, node.slot_count);
+  }
+  std::vector<Reservation*> donors = later_reservations_;
+  std::ranges::copy_if(unready_reservations_, std::back_inserter(donors),
+                       std::not_fn(&Reservation::is_for_producers));
+  std::vector<WorkerSlots> nodes =
+      select_overlapping_nodes(gang, {workers_, sources.tiers, donors}, claimable_slots, preemptible_slots);
+  uint32_t slot_count = 0;
+  for (const WorkerSlots& node : nodes) slot_count += node.slot_count;
+  const bool shrinks = gang.request.shrinks_at_once && gang.request.minimum_rank_count > 0;
+  if (slot_count < (shrinks ? gang.convert_to_slots(gang.request.minimum_rank_count) : gang.slot_count))
+    return false;
+  gang.slot_count = slot_count;
   start_loading(gang, sources, std::move(nodes));
   return true;
 }
@@ -46,17 +79,25 @@ void SchedulingPass::start_loading(WaitingGang& gang, const SlotSources& sources
 
 void SchedulingPass::serve_loading_gang(WaitingGang& gang) {
   admit_gang(gang, GangWaitState::kLoading);
-  const auto is_node = [&](WorkerId worker_id) {
-    return gang.reservation.loading_slots.get_count(worker_id) > 0;
-  };
-  if (gang.count_missing_slots() > 0 && (gang.request.is_ready || now_ >= gang.next_node_scan_time ||
-                                         std::ranges::any_of(freed_workers_, is_node))) {
-    gang.next_node_scan_time = now_ + kNodeScanInterval;
-    const SlotSources sources{workers_, select_tiers(gang, /*accepts_degraded=*/true), later_reservations_};
-    if (const std::optional<WorkerId> worker_id = find_unusable_loading_worker(gang, sources.tiers))
-      return preempt_loading_gang(gang, fmt::format("worker {} no longer accepts the gang", *worker_id));
-    reserve_loading_slots(ledger_, gang, sources);
-    if (gang.request.is_ready && gang.count_missing_slots() > 0) overtake_or_relocate(gang, sources.tiers);
+  if (gang.count_missing_slots() > 0) {
+    const std::vector<Reservation*> donors = list_donors(gang, /*borrows=*/true);
+    const SlotSources sources{workers_, select_tiers(gang, /*accepts_degraded=*/true), donors};
+    if (gang.request.is_ready || now_ >= gang.next_node_scan_time) {
+      gang.next_node_scan_time = now_ + kNodeScanInterval;
+      if (const std::optional<WorkerId> worker_id = find_unusable_loading_worker(gang, sources.tiers))
+        return preempt_loading_gang(gang, fmt::format("worker {} no longer accepts the gang", *worker_id));
+      reserve_loading_slots(ledger_, gang, sources);
+      if (gang.request.is_ready && gang.count_missing_slots() > 0) preempt_or_relocate(gang, sources);
+    } else {
+      for (const WorkerId worker_id : freed_workers_) {
+        const WorkerEntry& worker = workers_.get_worker(worker_id);
+        const int64_t count = std::min<int64_t>(worker.count_unclaimed_slots(),
+                                                int64_t{gang.reservation.loading_slots.get_count(worker_id)} -
+                                                    gang.reservation.slots.get_count(worker_id));
+        if (count > 0 && std::ranges::any_of(sources.tiers, std::bind_front(is_in_tier, worker_id)))
+          ledger_.reserve_free_slots(gang.reservation, {worker_id, static_cast<uint32_t>(count)});
+      }
+    }
   }
   if (!gang.request.is_ready) gang.blocked_time.reset();
   if (gang.request.is_ready && gang.count_missing_slots() == 0)
@@ -74,17 +115,22 @@ std::optional<WorkerId> SchedulingPass::find_unusable_loading_worker(
   return std::nullopt;
 }
 
-void SchedulingPass::overtake_or_relocate(WaitingGang& gang, std::span<const WorkerTier> tiers) {
-  const std::vector<Reservation*> donors = list_overtaken_reservations(gang);
-  const SlotSources sources{workers_, tiers, donors};
-  if (count_obtainable_loading_slots(gang, sources) == gang.slot_count)
-    return reserve_loading_slots(ledger_, gang, sources);
+void SchedulingPass::preempt_or_relocate(WaitingGang& gang, const SlotSources& sources) {
+  if (preempt_gangs(gang, sources, gang.slot_count, gang.preemption_start_time)) return;
   if (!gang.blocked_time) gang.blocked_time = now_;
-  const GangRequest& request = gang.request;
-  const uint32_t required_count =
-      request.minimum_rank_count > 0 ? gang.convert_to_slots(request.minimum_rank_count) : gang.slot_count;
-  if (now_ - *gang.blocked_time >= options_.avoidance_timeout &&
-      count_obtainable_slots(gang, sources) >= required_count)
+  if (now_ - *gang.blocked_time < options_.relocation_timeout) return;
+  WaitingGang next_attempt;
+  next_attempt.job = gang.job;
+  next_attempt.request = {.rank_resources = gang.request.rank_resources};
+  next_attempt.reservation.priority =
+      gang.guaranteed_slot_count > 0 ? kGuaranteedPriority : gang.job->get_priority();
+  std::vector<Reservation*> donors{sources.donors.begin(), sources.donors.end()};
+  donors.push_back(&gang.reservation);
+  const SlotSources next_sources{workers_, sources.tiers, donors, /*preempts_loading_donors=*/true};
+  const std::vector<Victim> victims = list_preemptible_gangs(*gang.job, gang.guaranteed_slot_count > 0);
+  const uint32_t minimum_count = gang.request.minimum_rank_count;
+  if (count_slots_after_preemption(next_attempt, next_sources, victims) >=
+      (minimum_count > 0 ? gang.convert_to_slots(minimum_count) : gang.slot_count))
     preempt_loading_gang(gang,
                          "its input is complete, and other work holds its slots while others are available");
 }
@@ -110,7 +156,7 @@ void SchedulingPass::preempt_loading_gang(WaitingGang& gang, std::string reason)
   ledger_.set_loading_slots(gang.reservation, {});
   gang.request.loading_nodes.clear();
   gang.request.is_ready = gang.request.can_load = false;
-  decisions_.preemptions.push_back({gang.reservation.stage, std::move(reason)});
+  add_preemption(gang.reservation.stage, std::move(reason));
 }
 
 uint64_t SchedulingPass::count_producer_slots(const WaitingGang& gang) const {
@@ -133,6 +179,7 @@ void SchedulingPass::reserve_producer_slots(WaitingGang& producers, std::span<Re
 }
 
 void SchedulingPass::serve_running_producers(WaitingGang& producers) {
+  producers.reservation.priority = producers.job->get_priority();
   reserve_producer_slots(producers, later_reservations_);
   unready_reservations_.push_back(&producers.reservation);
   const auto runs_tasks = [](const WorkerTier& tier) { return !tier.task_slots_by_priority.empty(); };
@@ -142,8 +189,8 @@ void SchedulingPass::serve_running_producers(WaitingGang& producers) {
   if (!producers.blocked_time) producers.blocked_time = now_;
   if (now_ - *producers.blocked_time < options_.avoidance_timeout) return;
   producers.blocked_time.reset();
-  decisions_.preemptions.push_back(
-      {producers.reservation.stage, "gangs hold all slots that the tasks which produce its input could use"});
+  add_preemption(producers.reservation.stage,
+                 "gangs hold all slots that the tasks which produce its input could use");
 }
 
 }  // namespace lockstep::scheduling

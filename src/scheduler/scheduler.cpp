@@ -63,6 +63,8 @@ std::string describe_gang_wait(const WaitingGang& gang, const scheduling::Worker
           describe_labels(gang.job->policy.required_labels), gang.needs_only_slots() ? "have" : "can hold",
           count_capacity_slots(gang, workers, gang.job->pool->get_live_tiers()) / resources.core_count,
           describe_unreachable_workers(*gang.job->pool));
+    case GangWaitState::kExceedsSpareCapacity:
+      return fmt::format("needs {}, which would leave none to the input of a gang that precedes it", demand);
     case GangWaitState::kAccumulating: {
       uint64_t slot_count = 0;
       for (const auto& [count, worker_id] : gang.reservation.slots.get_entries())
@@ -95,6 +97,7 @@ struct Scheduler::State {
   scheduling::WorkerTable workers;
   scheduling::SlotLedger ledger{workers};
   scheduling::WaitQueues queues;
+  scheduling::AccountTable accounts;
   std::unordered_map<JobId, JobEntry> jobs;
   std::unordered_map<std::string, scheduling::UserShare> shares;
   std::vector<StageKey> new_stages;  ///< Their request_time is not set yet.
@@ -126,7 +129,7 @@ struct Scheduler::State {
     for (auto& [stage, instances] : queues.services) visit(stage, instances, false);
     for (auto& [stage, gang] : queues.gangs) {
       // The job's service instances, which use no slots, may be producing the input.
-      if (gang.request.is_ready || gang.job->allocations.empty()) visit(stage, gang, !gang.request.is_ready);
+      if (gang.request.is_ready || !gang.job->has_allocations()) visit(stage, gang, !gang.request.is_ready);
     }
   }
 
@@ -247,12 +250,43 @@ Status Scheduler::check_gang_size(uint32_t rank_count, const std::vector<std::st
                     describe_labels(required_labels), to_string(largest));
 }
 
+uint64_t Scheduler::count_known_slots() const {
+  uint64_t count = 0;
+  for (const WorkerEntry* worker : state_->workers.list_workers({})) count += worker->slot_count;
+  return count;
+}
+
+void Scheduler::set_accounts(const proto::AccountsRecord& record) {
+  for (auto& [job_id, job] : state_->jobs) {
+    if (job.account != nullptr) revoke_guarantee(job_id, job, state_->ledger, state_->queues);
+    state_->accounts.remove_job(job_id, job);
+  }
+  state_->accounts.set_accounts(record);
+  for (auto& [job_id, job] : state_->jobs) state_->accounts.add_job(job_id, job);
+  state_->has_changed = true;
+}
+
+const proto::Account* Scheduler::find_account(const std::string& user) const {
+  const scheduling::AccountEntry* account = state_->accounts.find_account(user);
+  return account == nullptr ? nullptr : &account->definition;
+}
+
+std::vector<uint32_t> Scheduler::list_account_slot_counts() const {
+  std::vector<uint32_t> counts;
+  for (const scheduling::AccountEntry& account : state_->accounts.get_accounts()) {
+    uint32_t& count = counts.emplace_back();
+    for (const auto& [key, job] : account.jobs) count += job->used_slot_count;
+  }
+  return counts;
+}
+
 void Scheduler::add_job(JobId job_id, const JobPolicy& policy) {
   auto& share = state_->get_or_add_share(policy.user);
   JobEntry job{
       .policy = policy, .pool = state_->workers.acquire_pool(policy.required_labels), .share = &share};
-  const bool is_new = state_->jobs.emplace(job_id, std::move(job)).second;
+  const auto [entry, is_new] = state_->jobs.emplace(job_id, std::move(job));
   LOCKSTEP_CHECK(is_new);
+  state_->accounts.add_job(job_id, entry->second);
 }
 
 void Scheduler::remove_job(JobId job_id) {
@@ -263,7 +297,11 @@ void Scheduler::remove_job(JobId job_id) {
   for (const StageKey stage : list_job_stages(state_->queues.gangs, job_id)) withdraw_gang(stage);
   for (const StageKey stage : list_job_stages(state_->queues.producers, job_id))
     set_producer_slot_count(stage, 0);
-  while (!entry->second.allocations.empty()) release_allocation(*entry->second.allocations.begin());
+  JobEntry& job = entry->second;
+  for (const auto* allocations : {&job.gangs, &job.guaranteed_tasks, &job.other_tasks, &job.services}) {
+    while (!allocations->empty()) release_allocation(*allocations->begin());
+  }
+  state_->accounts.remove_job(job_id, job);
   state_->jobs.erase(entry);
 }
 
@@ -275,6 +313,7 @@ uint32_t Scheduler::get_used_slot_count(JobId job_id) const {
 uint64_t Scheduler::count_spare_ranks(JobId job_id, const RankResources& resources) const {
   WaitingGang gang;
   gang.job = &state_->get_job(job_id);
+  gang.reservation.priority = gang.job->get_priority();
   gang.request.rank_resources = resources;
   return count_obtainable_slots(gang, {state_->workers, std::span(gang.job->pool->tiers).first(1)}) /
          resources.core_count;
@@ -286,6 +325,7 @@ std::set<WorkerId> Scheduler::select_spare_workers(JobId job_id, std::span<const
                                                    size_t count) const {
   WaitingGang gang;
   gang.job = &state_->get_job(job_id);
+  gang.reservation.priority = gang.job->get_priority();
   gang.request.rank_resources = resources;
   gang.request.spare_workers = previous_ids;
   gang.previous_slots = scheduling::convert_to_slots({nodes.begin(), nodes.end()}, resources);
@@ -362,7 +402,8 @@ void Scheduler::request_gang(StageKey stage, const GangRequest& request) {
   gang.job = gang.reservation.job = &state_->get_job(stage.job_id);
   gang.reservation.stage = stage;
   gang.reservation.rank_resources = request.rank_resources;
-  gang.reservation.defers_slots = request.defers_slots;
+  gang.reservation.priority = gang.job->get_priority();
+  gang.reservation.progress = request.progress;
   gang.job->defers_slots |= request.defers_slots;
   if (request.loading_nodes != gang.request.loading_nodes) {
     state_->ledger.set_loading_slots(
@@ -386,6 +427,8 @@ void Scheduler::set_producer_slot_count(StageKey stage, uint32_t slot_count) {
   WaitingGang& producers = reservations[stage];
   producers.job = producers.reservation.job = &state_->get_job(stage.job_id);
   producers.reservation.stage = stage;
+  producers.reservation.priority = producers.job->get_priority();
+  producers.reservation.is_for_producers = true;
   producers.request = {.rank_count = slot_count, .is_ready = false, .reserves_slots = true};
   producers.slot_count = slot_count;
   state_->has_changed = true;
@@ -416,6 +459,14 @@ std::vector<WorkerId> Scheduler::list_reservation_workers(StageKey stage, size_t
   return worker_ids;
 }
 
+void Scheduler::record_gang_checkpoint(StageKey stage) {
+  for (const AllocationId allocation_id : state_->get_job(stage.job_id).gangs) {
+    scheduling::RunningGang& gang = state_->ledger.get_gang(allocation_id);
+    if (gang.stage == stage) state_->ledger.record_checkpoint(gang);
+  }
+  state_->has_changed |= !state_->queues.gangs.empty() || !state_->queues.tasks.empty();
+}
+
 void Scheduler::release_allocation(AllocationId allocation_id) {
   state_->ledger.release_allocation(allocation_id);
   state_->has_changed = true;
@@ -434,11 +485,11 @@ AllocationId Scheduler::adopt_service(StageKey stage, WorkerId worker_id) {
 }
 
 AllocationId Scheduler::adopt_gang(StageKey stage, const std::vector<WorkerSlots>& nodes,
-                                   const RankResources& resources, bool defers_slots) {
+                                   const RankResources& resources, bool defers_slots, GangProgress progress) {
   state_->has_changed = true;
   state_->get_job(stage.job_id).defers_slots |= defers_slots;
-  return state_->ledger.allocate_gang(state_->get_job(stage.job_id), stage,
-                                      scheduling::convert_to_slots(nodes, resources), resources);
+  return state_->ledger.allocate_gang({stage, &state_->get_job(stage.job_id),
+                                       scheduling::convert_to_slots(nodes, resources), resources, progress});
 }
 
 proto::ReservationsRecord Scheduler::make_reservations_record() const {
@@ -485,9 +536,9 @@ SchedulingDecisions Scheduler::make_decisions(TimePoint now) {
   }
   if (const auto restored = std::exchange(state.restored_state, nullptr))
     state.apply_restored_state(*restored, now);
-  SchedulingDecisions decisions =
-      scheduling::SchedulingPass(state.options, state.workers, state.ledger, state.queues, now)
-          .make_decisions();
+  SchedulingDecisions decisions = scheduling::SchedulingPass(state.options, state.workers, state.ledger,
+                                                             state.queues, state.accounts, now)
+                                      .make_decisions();
   state.has_changed |= decisions.is_truncated;
   if (!is_timer_due) return decisions;
 
@@ -505,6 +556,7 @@ std::string Scheduler::get_wait_reason(StageKey stage) const {
   const scheduling::WaitQueues& queues = state_->queues;
   if (const auto gang = queues.gangs.find(stage); gang != queues.gangs.end()) {
     std::string reason = describe_gang_wait(gang->second, state_->workers);
+    if (gang->second.preemption_start_time) reason += "; it preempts other gangs at their next checkpoint";
     if (const auto producers = queues.producers.find(stage); producers != queues.producers.end())
       reason += fmt::format("; it also needs {} slots for its producers", producers->second.slot_count);
     return reason;

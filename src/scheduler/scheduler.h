@@ -8,6 +8,8 @@
 
 namespace lockstep {
 namespace proto {
+class Account;
+class AccountsRecord;
 class QueueRecord;
 class ReservationsRecord;
 }  // namespace proto
@@ -35,6 +37,16 @@ class Scheduler {
   /// and `producer_slot_count` further slots.
   Status check_gang_size(uint32_t rank_count, const std::vector<std::string>& required_labels,
                          const RankResources& resources = {}, uint32_t producer_slot_count = 0) const;
+
+  /// Counts the slots of all workers, live or not.
+  uint64_t count_known_slots() const;
+
+  /// Replaces all accounts. It also applies to existing jobs.
+  void set_accounts(const proto::AccountsRecord& record);
+  /// Returns nullptr for a user without an account. The result is valid until the next set_accounts.
+  const proto::Account* find_account(const std::string& user) const;
+  /// Returns the slots that each account's jobs use, in the order of the record.
+  std::vector<uint32_t> list_account_slot_counts() const;
 
   /// Must precede every call for a stage of the job. A lower `job_id` is older.
   void add_job(JobId job_id, const JobPolicy& policy);
@@ -75,6 +87,9 @@ class Scheduler {
   /// Returns the workers of the stage's reservation, and up to `spare_count` that would replace them.
   std::vector<WorkerId> list_reservation_workers(StageKey stage, size_t spare_count) const;
 
+  /// Ignores a stage that has no running gang.
+  void record_gang_checkpoint(StageKey stage);
+
   /// Frees the slots. Ignores an allocation that is already released or evicted.
   void release_allocation(AllocationId allocation_id);
 
@@ -84,7 +99,8 @@ class Scheduler {
   AllocationId adopt_task(StageKey stage, WorkerId worker_id, bool is_borrowed = false);
   AllocationId adopt_service(StageKey stage, WorkerId worker_id);
   AllocationId adopt_gang(StageKey stage, const std::vector<WorkerSlots>& nodes,
-                          const RankResources& resources = {}, bool defers_slots = false);
+                          const RankResources& resources = {}, bool defers_slots = false,
+                          GangProgress progress = {});
 
   /// These return the state that a later leader passes to restore_records. Call them directly after
   /// make_decisions.

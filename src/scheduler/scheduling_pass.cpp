@@ -5,6 +5,7 @@
 namespace lockstep::scheduling {
 
 SchedulingDecisions SchedulingPass::make_decisions() && {
+  unserved_guaranteed_slot_count_ = accounts_.assign_guarantees(ledger_, queues_);
   enqueue_gangs();
   for (auto& [stage, producers] : queues_.producers) {
     if (!queues_.gangs.contains(stage)) serve_running_producers(producers);
@@ -36,13 +37,27 @@ QueuePosition SchedulingPass::compute_position(const JobEntry& job, StageKey sta
 
 void SchedulingPass::enqueue_tasks(const std::set<StageKey>& queue) {
   const StageKey stage = *queue.begin();
-  candidates_.push({.position = compute_position(*queues_.tasks.at(stage).job, stage), .task_queue = &queue});
+  const JobEntry& job = *queues_.tasks.at(stage).job;
+  Candidate candidate{.position = compute_position(job, stage), .task_queue = &queue};
+  if (job.guaranteed_waiting_task_count > 0) {
+    // The tasks of a job with reserved slots run on those, so they follow its gang.
+    const WaitingGang* consumer = find_gang_awaiting_input(stage.job_id);
+    candidate.position.is_beyond_guarantee = consumer != nullptr && !consumer->reservation.slots.empty();
+  }
+  candidates_.push(candidate);
 }
 
 void SchedulingPass::enqueue_gangs() {
   std::vector<Candidate> holders;
   for (auto& [stage, gang] : queues_.gangs) {
     Candidate candidate{.position = compute_position(*gang.job, stage), .gang = &gang};
+    gang.reservation.is_ready = gang.request.is_ready;
+    if (gang.awaits_input()) {
+      uint32_t& count =
+          input_slot_counts_[{gang.job->pool.get(), gang.job->account, gang.job->policy.priority}];
+      count = std::max(count, gang.count_input_slots());
+    }
+    candidate.position.is_beyond_guarantee = !gang.reservation.priority.is_guaranteed;
     candidate.position.is_unstarted = !gang.request.is_retry;
     if (gang.admission_number) candidate.position.admission_number = *gang.admission_number;
     candidates_.push(candidate);

@@ -22,6 +22,14 @@ struct SchedulerOptions {
   double backfill_fraction = 1;
   /// A pass that has placed this many tasks ends, and the next one continues at that position of the queue.
   size_t maximum_pass_task_count = SIZE_MAX;
+  /// How long a gang that is to be preempted may take to reach its next checkpoint.
+  Duration checkpoint_timeout = std::chrono::seconds(1);
+  /// A gang is protected after this many preemptions without a checkpoint between them.
+  uint32_t protection_preemption_count = 3;
+  /// How long tasks that have a claim to slots wait before they preempt gangs.
+  Duration task_claim_timeout = std::chrono::seconds(1);
+  /// How long a loading gang with complete input waits for its own nodes before it starts elsewhere.
+  Duration relocation_timeout = std::chrono::milliseconds(500);
 };
 
 struct StageKey {
@@ -57,6 +65,11 @@ struct WorkerSlots {
   friend bool operator==(const WorkerSlots&, const WorkerSlots&) = default;
 };
 
+struct GangProgress {
+  bool has_checkpoint = false;
+  uint32_t preemption_count = 0;  ///< Of running attempts, since the last checkpoint.
+};
+
 struct GangRequest {
   uint32_t rank_count = 0;
   bool is_ready = true;         ///< Whether the input and the restore point are readable.
@@ -73,14 +86,15 @@ struct GangRequest {
   /// A ready gang with a minimum does not wait for other jobs' slots, as if its reservation had been
   /// complete.
   bool shrinks_at_once = false;
-  /// The gang's attempts load before it is_ready. Any ready gang of at least its priority may take its slots
-  /// meanwhile. Requires `reserves_slots` until it is_ready.
+  /// The gang's attempts load before it is_ready. Requires `reserves_slots` until then.
   bool defers_slots = false;
   bool can_load = false;  ///< A loading attempt could be launched now.
   /// The nodes of its loading attempt, which holds their GPUs and memory. It reserves only their slots.
   std::vector<WorkerSlots> loading_nodes;
   std::set<WorkerId>
       spare_workers;  ///< They have the program, so they are the first choice for a node that moves.
+  GangProgress progress;
+  bool was_preempted = false;  ///< The previous attempt did not fail, so the retry is not urgent.
 };
 
 /// The waiting tasks of a stage that have failed before, and the workers on which they failed.
@@ -129,8 +143,8 @@ struct SchedulingDecisions {
   /// Reservations that have just been completed or repaired. They have no allocation_id, and can still move.
   std::vector<GangPlacement> reservations;
   std::vector<ProcessPlacement> processes;
+  bool is_truncated = false;  ///< The next call may place further work without any other event.
   /// Stages that waited for JobPolicy::queue_timeout while their job ran nothing. Their demand is withdrawn.
-  bool is_truncated = false;  ///< The next call may place further tasks without any change.
   std::vector<QueueTimeout> timeouts;
 };
 

@@ -15,9 +15,9 @@ void restore_node(Reservation& reservation, const WorkerEntry& worker, uint32_t 
   std::vector<AllocationId> foreign_tasks;
   for (const auto& [priority, tasks] : worker.tasks_by_priority) {
     for (const AllocationId task : tasks) {
-      if (reservation.job->allocations.contains(task)) {
+      if (reservation.job->other_tasks.contains(task)) {
         owner_tasks.push_back(task);
-      } else if (borrowers.contains(task) && priority <= reservation.job->policy.priority) {
+      } else if (borrowers.contains(task) && priority <= reservation.job->get_priority()) {
         foreign_tasks.push_back(task);
       }
     }
@@ -44,7 +44,7 @@ proto::ReservationsRecord::Gang& add_reservation(const WaitingGang& gang, const 
   }
   for (const AllocationId allocation_id : gang.backfilled_gangs) {
     if (ledger.get_slot_count(allocation_id) > 0)
-      *entry.add_backfilled_stages() = encode_stage_key(ledger.get_stage(allocation_id));
+      *entry.add_backfilled_stages() = encode_stage_key(ledger.get_gangs().at(allocation_id).stage);
   }
   return entry;
 }

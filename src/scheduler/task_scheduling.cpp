@@ -21,7 +21,7 @@ void SchedulingPass::serve_task_queue(const std::set<StageKey>& queue) {
   const StageKey stage = *queue.begin();
   WaitingProcesses& tasks = queues_.tasks.at(stage);
   const bool is_last_task = queue.size() == 1 && tasks.process_count == 1;
-  if (!try_place_task(stage, tasks)) {
+  if (!try_place_task(stage, tasks) && !try_claim_slot(stage, tasks)) {
     blocked_task_jobs_.push_back(tasks.job);
   } else if (!is_last_task) {
     enqueue_tasks(queue);
@@ -44,11 +44,13 @@ bool SchedulingPass::try_place_task(StageKey stage, WaitingProcesses& tasks) {
       place_task(stage, tier.free_slots.find_best_fit(1).worker_id, nullptr);
       return true;
     }
-    if (tier.idle_reserved_slots.empty()) continue;
-    const WorkerId worker_id = tier.idle_reserved_slots.find_best_fit(1).worker_id;
-    if (may_use_reserved_slot(tasks, worker_id)) {
-      place_task_on_reserved_slot(stage, *tasks.job, worker_id);
-      return true;
+    for (const auto& [count, worker_id] : tier.idle_reserved_slots.get_entries()) {
+      if (Reservation* lender = find_lender(tasks, worker_id)) {
+        place_task_on_reserved_slot(stage, *lender, worker_id);
+        return true;
+      }
+      // Only guaranteed tasks are worth a search, because they would evict others next.
+      if (tasks.job->guaranteed_waiting_task_count == 0) break;
     }
   }
   return false;
@@ -59,12 +61,13 @@ bool SchedulingPass::try_place_retry(StageKey stage, WaitingProcesses& tasks,
   for (const WorkerTier& tier : tiers) {
     const auto free_worker = tier.free_slots.find_first_except(tasks.retries.avoided_workers);
     const auto reserved_worker = tier.idle_reserved_slots.find_first_except(tasks.retries.avoided_workers);
-    if (!free_worker && !(reserved_worker && may_use_reserved_slot(tasks, *reserved_worker))) continue;
+    Reservation* lender = reserved_worker ? find_lender(tasks, *reserved_worker) : nullptr;
+    if (!free_worker && lender == nullptr) continue;
     --tasks.retries.task_count;
     if (free_worker) {
       place_task(stage, *free_worker, nullptr);
     } else {
-      place_task_on_reserved_slot(stage, *tasks.job, *reserved_worker);
+      place_task_on_reserved_slot(stage, *lender, *reserved_worker);
     }
     return true;
   }
@@ -80,25 +83,27 @@ bool SchedulingPass::should_delay_retries(WaitingProcesses& tasks, std::span<con
          });
 }
 
-Reservation* SchedulingPass::find_lender(WorkerId worker_id) const {
-  return *std::ranges::find_if(workers_.get_worker(worker_id).reservations, [&](const Reservation* other) {
-    return other->idle_slots.get_count(worker_id) > 0;
-  });
-}
-
-bool SchedulingPass::may_use_reserved_slot(const WaitingProcesses& tasks, WorkerId worker_id) const {
-  const JobEntry* owner = find_lender(worker_id)->job;
-  return tasks.process_count > tasks.retries.protected_task_count || owner == tasks.job ||
-         owner->policy.priority < tasks.job->policy.priority;
-}
-
-void SchedulingPass::place_task_on_reserved_slot(StageKey stage, const JobEntry& job, WorkerId worker_id) {
-  Reservation* lender = find_lender(worker_id);
-  // A gang must not evict a task of higher priority, so such a task takes the slot instead of borrowing it.
-  if (lender->job->policy.priority < job.policy.priority) {
-    ledger_.unreserve_slots(*std::exchange(lender, nullptr), {worker_id, 1});
+Reservation* SchedulingPass::find_lender(const WaitingProcesses& tasks, WorkerId worker_id) const {
+  for (Reservation* lender : workers_.get_worker(worker_id).reservations) {
+    if (lender->idle_slots.get_count(worker_id) > 0 && may_use_reserved_slot(tasks, *lender)) return lender;
   }
-  place_task(stage, worker_id, lender);
+  return nullptr;
+}
+
+bool SchedulingPass::may_use_reserved_slot(const WaitingProcesses& tasks, const Reservation& lender) {
+  const EffectivePriority priority = tasks.job->get_waiting_task_priority();
+  if (lender.priority < priority) return true;
+  if (lender.job == tasks.job) return !(priority.is_guaranteed && lender.is_ready);
+  return !priority.is_guaranteed && tasks.process_count > tasks.retries.protected_task_count;
+}
+
+void SchedulingPass::place_task_on_reserved_slot(StageKey stage, Reservation& lender, WorkerId worker_id) {
+  const JobEntry& job = *queues_.tasks.at(stage).job;
+  // A gang must not evict a task of higher priority, so such a task takes the slot instead of borrowing it.
+  const bool takes_slot =
+      (lender.job != &job || lender.is_ready) && lender.priority < job.get_waiting_task_priority();
+  if (takes_slot) ledger_.unreserve_slots(lender, {worker_id, 1});
+  place_task(stage, worker_id, takes_slot ? nullptr : &lender);
 }
 
 void SchedulingPass::place_owner_task(StageKey stage, Reservation& reservation) {
@@ -123,10 +128,13 @@ void SchedulingPass::serve_owner_tasks(Reservation& reservation) {
 
 void SchedulingPass::place_task(StageKey stage, WorkerId worker_id, Reservation* lender) {
   WaitingProcesses& tasks = queues_.tasks.at(stage);
+  if (tasks.job->guaranteed_waiting_task_count > 0) --unserved_guaranteed_slot_count_;
   const bool is_borrowed = lender != nullptr && lender->job != tasks.job;
   if (!is_borrowed && tasks.retries.protected_task_count > 0) --tasks.retries.protected_task_count;
   decisions_.processes.push_back(
       {ledger_.allocate_task(*tasks.job, stage, worker_id, lender), stage, worker_id, is_borrowed});
+  tasks.blocked_time.reset();
+  tasks.preemption_start_time.reset();
   placed_task_jobs_.push_back(tasks.job);
   queues_.set_task_demand(*tasks.job, stage, tasks.process_count - 1);
 }

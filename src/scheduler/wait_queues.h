@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <ranges>
 #include <tuple>
 
 #include "scheduler/slot_ledger.h"
@@ -12,6 +13,8 @@ struct WaitingStage {
   JobEntry* job = nullptr;
   /// Set by the first Scheduler::make_decisions that sees the demand.
   TimePoint request_time;
+  std::optional<TimePoint> blocked_time;           ///< Since when it has lacked slots.
+  std::optional<TimePoint> preemption_start_time;  ///< Since when it has had gangs to preempt.
 
   /// Returns for how long the stage has waited while its job used no slots.
   Duration get_stalled_duration(TimePoint now) const {
@@ -31,6 +34,7 @@ enum class GangWaitState {
   kQueued,
   kInputUnavailable,
   kExceedsLiveCapacity,
+  kExceedsSpareCapacity,  ///< It would leave no slot to the input of a gang that precedes it.
   kAccumulating,
   kReserved,
   kAwaitingPredecessor,
@@ -38,6 +42,8 @@ enum class GangWaitState {
 };
 
 struct WaitingGang : WaitingStage {
+  static constexpr uint32_t kSlotsPerInputSlot = 16;
+
   GangRequest request;
   std::vector<WorkerSlots> previous_slots;  ///< request.previous_nodes, in slots.
   uint32_t slot_count = 0;    ///< The size of the next attempt, which each pass selects within the request.
@@ -46,7 +52,7 @@ struct WaitingGang : WaitingStage {
   GangWaitState state = GangWaitState::kQueued;
   /// Assigned when the gang first accumulates or reserves. From then on it replaces fair share in the order.
   std::optional<uint64_t> admission_number;
-  std::optional<TimePoint> blocked_time;  ///< Since when the gang has lacked slots.
+  uint32_t guaranteed_slot_count = 0;  ///< Its part of the account's guarantee: 0, or enough to start.
   std::vector<AllocationId> backfilled_gangs;
   TimePoint next_node_scan_time;  ///< Of a loading gang that lacks slots.
 
@@ -56,6 +62,20 @@ struct WaitingGang : WaitingStage {
   uint32_t convert_to_slots(uint32_t rank_count) const {
     return rank_count * request.rank_resources.core_count;
   }
+  /// A gang that has had its slots does not wait for other jobs again, if it can shrink.
+  bool starts_at_once() const {
+    return request.is_ready && (request.is_retry || was_complete || request.shrinks_at_once);
+  }
+  /// Returns the fewest slots with which it starts on a cluster that other jobs use.
+  uint32_t count_required_slots() const {
+    const bool shrinks = request.minimum_rank_count > 0 && starts_at_once();
+    return convert_to_slots(shrinks ? request.minimum_rank_count : request.rank_count);
+  }
+  bool awaits_input() const {
+    return !request.is_ready && request.reserves_slots && state != GangWaitState::kInputUnavailable;
+  }
+  /// Returns the slots to which its job's tasks have a claim while it awaits their output.
+  uint32_t count_input_slots() const { return (slot_count + kSlotsPerInputSlot - 1) / kSlotsPerInputSlot; }
   /// Whether each slot can run a rank, so that totals over the workers decide whether the gang fits.
   bool needs_only_slots() const { return request.rank_resources == RankResources(); }
 };
@@ -79,14 +99,16 @@ struct WaitQueues {
   WaitingStage* find_stage(StageKey stage);
 };
 
-/// Returns the keys of `stages` that belong to `job_id`.
+/// Returns the entries of the map `stages` that belong to `job_id`.
+auto select_job_stages(auto& stages, JobId job_id) {
+  return std::ranges::subrange(stages.lower_bound({job_id, 0}), stages.lower_bound({{job_id.value + 1}, 0}));
+}
+
+/// Returns their keys, which stay valid when `stages` changes.
 template <typename Value>
 std::vector<StageKey> list_job_stages(const std::map<StageKey, Value>& stages, JobId job_id) {
   std::vector<StageKey> keys;
-  for (auto entry = stages.lower_bound({job_id, 0}); entry != stages.end() && entry->first.job_id == job_id;
-       ++entry) {
-    keys.push_back(entry->first);
-  }
+  for (const auto& entry : select_job_stages(stages, job_id)) keys.push_back(entry.first);
   return keys;
 }
 

@@ -35,6 +35,7 @@ void index_in_tier(WorkerTier& tier, const WorkerEntry& worker, bool is_member) 
   set_count(tier.total_slots, worker.slot_count);
   set_count(tier.free_slots, std::max<int64_t>(unclaimed_slot_count, 0));
   set_count(tier.idle_reserved_slots, worker.reserved_slot_count - worker.borrowed_slot_count);
+  set_count(tier.gang_slots, std::min(worker.gang_slot_count, worker.slot_count));
   set_count(tier.severities, worker.condition.severity);
   set_count(tier.service_loads, worker.service_count + 1);
   // Evicting a task from an overcommitted worker would not free a slot.
@@ -51,7 +52,7 @@ void index_in_pool(WorkerPool& pool, const std::set<std::string>& labels, const 
 
 }  // namespace
 
-uint64_t WorkerTier::count_available_slots(int32_t priority) const {
+uint64_t WorkerTier::count_available_slots(EffectivePriority priority) const {
   uint64_t count = free_slots.get_total();
   for (const auto& [task_priority, tasks] : task_slots_by_priority) {
     if (task_priority < priority) count += tasks.get_total();
@@ -62,6 +63,13 @@ uint64_t WorkerTier::count_available_slots(int32_t priority) const {
 uint64_t WorkerPool::count_slots(size_t tier_count) const {
   uint64_t count = 0;
   for (const WorkerTier& tier : std::span(tiers).first(tier_count)) count += tier.total_slots.get_total();
+  return count;
+}
+
+uint64_t WorkerPool::count_slots_without_gangs() const {
+  uint64_t count = 0;
+  for (const WorkerTier& tier : get_live_tiers())
+    count += tier.total_slots.get_total() - tier.gang_slots.get_total();
   return count;
 }
 

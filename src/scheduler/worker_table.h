@@ -7,6 +7,7 @@
 #include <optional>
 #include <span>
 
+#include "scheduler/effective_priority.h"
 #include "scheduler/worker_ranking.h"
 
 namespace lockstep::scheduling {
@@ -16,14 +17,18 @@ struct WorkerTier {
   WorkerRanking total_slots;
   WorkerRanking free_slots;
   WorkerRanking idle_reserved_slots;
+  WorkerRanking gang_slots;
   WorkerRanking severities;
   WorkerRanking service_loads;  ///< The instance count plus one, so that every worker has an entry.
-  std::map<int32_t, WorkerRanking> task_slots_by_priority;  ///< Without the tasks on reserved slots.
+  std::map<EffectivePriority, WorkerRanking>
+      task_slots_by_priority;  ///< Without the tasks on reserved slots.
 
   bool contains(WorkerId worker_id) const { return total_slots.get_count(worker_id) > 0; }
   /// Counts the free slots and those of tasks below `priority`.
-  uint64_t count_available_slots(int32_t priority) const;
+  uint64_t count_available_slots(EffectivePriority priority) const;
 };
+
+inline bool is_in_tier(WorkerId worker_id, const WorkerTier& tier) { return tier.contains(worker_id); }
 
 /// The workers that have a set of labels. Jobs that require the same labels share one pool.
 struct WorkerPool {
@@ -38,6 +43,8 @@ struct WorkerPool {
   uint64_t count_slots(size_t tier_count) const;
   std::span<const WorkerTier> get_live_tiers() const { return std::span(tiers).first(kUnreachableTier); }
   uint64_t get_live_slot_count() const { return count_slots(kUnreachableTier); }
+  /// Counts the live slots that no running gang holds.
+  uint64_t count_slots_without_gangs() const;
 };
 
 struct Reservation;
@@ -69,7 +76,7 @@ struct WorkerEntry {
   uint32_t reserved_slot_count = 0;
   uint32_t borrowed_slot_count = 0;  ///< The reserved slots that run tasks.
   uint32_t service_count = 0;
-  std::map<int32_t, std::set<AllocationId>> tasks_by_priority;  ///< The tasks on unreserved slots.
+  std::map<EffectivePriority, std::set<AllocationId>> tasks_by_priority;  ///< The tasks on unreserved slots.
   std::vector<Reservation*> reservations;
   std::vector<Reservation*> loading_reservations;  ///< Those whose attempt has a node here.
 

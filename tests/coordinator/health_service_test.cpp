@@ -187,9 +187,9 @@ TEST_F(HealthServiceTest, KeepsStragglerWhileAHigherPriorityWaits) {
   spec_.mutable_stages(0)->set_replaces_stragglers(true);
   submit_job();
   const proto::LaunchGang gang = wire_up_gang();
-  spec_.set_priority(1);
-  spec_.mutable_stages(0)->clear_minimum_rank_count();
-  ASSERT_OK(cluster_.submit_job(spec_));
+  proto::JobSpec tasks = make_job({{.process_count = 8}});
+  tasks.set_priority(1);
+  ASSERT_OK(cluster_.submit_job(tasks));
   run_with_straggler(gang);
   EXPECT_EQ(cluster_.find_gang()->attempt_id(), gang.attempt_id());
 }

@@ -94,10 +94,11 @@ def test_blocked_gang_accumulates_slots_before_later_gangs(cluster, client, tmp_
     assert sort_by_allocation_time(cluster, [small, large]) == [large, small]
 
 
-def test_reservation_admits_tasks_but_no_gang_until_its_stream_is_sealed(cluster, client, tmp_path):
+def test_reservation_admits_tasks_but_no_gang_that_it_could_not_preempt(cluster, client, tmp_path):
     stream = client.create_stream("scan")
     doubled = stream.to_dataset().map(lambda number: 2 * number)
-    scan = doubled.map_gang(lambda gang, numbers: [sum(numbers)], 3, reserves_slots=True).submit()
+    sums = doubled.map_gang(lambda gang, numbers: [sum(numbers)], 3, reserves_slots=True)
+    scan = sums.submit(lockstep.JobOptions(priority=1))
     wait_for_reason(cluster, scan.job_id, "has reserved 3 slots")
     other_gang = submit_gang(cluster, 2, tmp_path)
     wait_for_reason(cluster, other_gang, "has accumulated 1 of 2 slots")

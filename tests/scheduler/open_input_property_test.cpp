@@ -1,6 +1,8 @@
-// Random histories of gangs whose input depends on their own tasks and on earlier jobs.
+// Random histories of gangs whose input depends on their own tasks and on earlier jobs, with and without
+// accounts and checkpoints.
 #include <random>
 
+#include "proto/account.pb.h"
 #include "scheduler/scheduler_fixture.h"
 
 namespace lockstep {
@@ -10,13 +12,14 @@ namespace {
 /// gang also lacks its input until the earlier jobs of its user have ended, as in a pipeline.
 class OpenInputModel {
  public:
-  explicit OpenInputModel(uint32_t seed) : random_(seed) {
+  OpenInputModel(uint32_t seed, bool has_accounts) : random_(seed), has_accounts_(has_accounts) {
     for (uint32_t index = 1, count = 2 + draw_below(5); index <= count; ++index) {
       const WorkerResources& worker =
           workers_[{index}] = {1 + draw_below(6), {}, draw_below(4), draw_below(100)};
       scheduler_.set_worker({index}, worker);
       scheduler_.set_worker_live({index}, true);
     }
+    if (has_accounts) change_accounts();
   }
 
   void apply_random_operation() {
@@ -24,6 +27,9 @@ class OpenInputModel {
     const WorkerId worker_id{1 + draw_below(workers_.size())};
     if (choice < 4) {
       submit_job();
+    } else if (choice < 6 && has_accounts_ && !jobs_.empty()) {
+      if (draw_below(10) == 0) change_accounts();
+      save_checkpoint(std::next(jobs_.begin(), draw_below(jobs_.size()))->second);
     } else if (choice < 15) {
       finish_work(/*probability=*/0.3);
     } else if (choice < 17 && !jobs_.empty()) {
@@ -39,11 +45,31 @@ class OpenInputModel {
     check_decisions();
   }
 
-  void check_liveness() {
-    for (const auto& [worker_id, worker] : workers_) {
-      scheduler_.set_worker_live(worker_id, true);
-      scheduler_.set_worker_draining(worker_id, false);
+  /// A job within its guarantee finishes although no other work ends, and the others stop being preempted.
+  void check_guarantee() {
+    repair_workers();
+    guarantees_ = {{kGuaranteedUserIndex, 1 + draw_below(count_slots())}};
+    apply_accounts();
+    const Job job{.job_id = {++job_count_},
+                  .user_index = kGuaranteedUserIndex,
+                  .mode = draw_below(2) == 0 ? Mode::kSealedInput : Mode::kLoading,
+                  .request = {.rank_count = 1 + draw_below(guarantees_[kGuaranteedUserIndex])},
+                  .waiting_task_count = draw_below(5)};
+    scheduler_.add_job(job.job_id, {std::to_string(job.user_index), static_cast<int32_t>(draw_below(3)) - 1});
+    Job& entry = jobs_[job.job_id] = job;
+    for (int step = 0; step < 100 && !entry.is_running(); ++step) {
+      if (!entry.tasks.empty()) scheduler_.release_allocation(entry.tasks.extract(entry.tasks.begin()).key());
+      check_decisions();
     }
+    EXPECT_TRUE(entry.is_running()) << scheduler_.get_wait_reason({job.job_id, 1});
+    for (int step = 0; step < 60; ++step) check_decisions();
+    const int settled_count = preemption_count_;
+    for (int step = 0; step < 20; ++step) check_decisions();
+    EXPECT_EQ(preemption_count_, settled_count);
+  }
+
+  void check_liveness() {
+    repair_workers();
     for (int step = 0; step < 3000 && !jobs_.empty(); ++step) {
       finish_work(/*probability=*/1);
       check_decisions();
@@ -54,6 +80,8 @@ class OpenInputModel {
 
  private:
   enum class Mode { kSealedInput, kOpenInput, kLoading };
+
+  static constexpr uint32_t kGuaranteedUserIndex = 9;
 
   struct Job {
     JobId job_id;
@@ -71,6 +99,54 @@ class OpenInputModel {
 
   uint32_t draw_below(size_t limit) { return random_() % limit; }
 
+  uint32_t count_slots() const {
+    uint32_t count = 0;
+    for (const auto& [worker_id, worker] : workers_) count += worker.slot_count;
+    return count;
+  }
+
+  void repair_workers() {
+    for (const auto& [worker_id, worker] : workers_) {
+      scheduler_.set_worker_live(worker_id, true);
+      scheduler_.set_worker_draining(worker_id, false);
+    }
+  }
+
+  void change_accounts() {
+    guarantees_.clear();
+    for (uint32_t user_index = 0, remaining_count = count_slots(); user_index < 3; ++user_index) {
+      if (draw_below(4) > 0) remaining_count -= guarantees_[user_index] = draw_below(remaining_count + 1);
+    }
+    apply_accounts();
+  }
+
+  void apply_accounts() {
+    proto::AccountsRecord record;
+    for (const auto& [user_index, slot_count] : guarantees_) {
+      proto::Account& account = *record.add_accounts();
+      account.add_users(std::to_string(user_index));
+      account.set_guaranteed_slot_count(slot_count);
+    }
+    scheduler_.set_accounts(record);
+  }
+
+  void save_checkpoint(Job& job) {
+    if (!job.is_running()) return;
+    job.request.progress = {.has_checkpoint = true};
+    scheduler_.record_gang_checkpoint({job.job_id, 1});
+  }
+
+  /// Whether all that the user's jobs could ever use at once is within its guarantee.
+  bool is_within_guarantee(uint32_t user_index) const {
+    uint32_t count = 0;
+    for (const auto& [job_id, job] : jobs_) {
+      if (job.user_index != user_index) continue;
+      count += job.request.rank_count * job.request.rank_resources.core_count + job.waiting_task_count +
+               job.tasks.size();
+    }
+    return guarantees_.contains(user_index) && count <= guarantees_.at(user_index);
+  }
+
   void submit_job() {
     Job job{.job_id = {++job_count_},
             .user_index = draw_below(3),
@@ -79,6 +155,7 @@ class OpenInputModel {
             .waiting_task_count = draw_below(5)};
     if (draw_below(2) == 0) job.request.rank_resources = {1 + draw_below(2), draw_below(2), draw_below(40)};
     if (draw_below(4) == 0) job.request.minimum_rank_count = 1 + draw_below(job.request.rank_count);
+    job.request.shrinks_at_once = has_accounts_ && draw_below(2) == 0;
     if (job.mode == Mode::kOpenInput) job.producer_slot_count = 1 + draw_below(2);
     if (!scheduler_
              .check_gang_size(job.request.rank_count, {}, job.request.rank_resources, job.producer_slot_count)
@@ -147,13 +224,19 @@ class OpenInputModel {
     const SchedulingDecisions decisions =
         scheduler_.make_decisions(now_ += std::chrono::milliseconds(draw_below(800)));
     for (const ProcessPlacement& task : decisions.evictions) {
+      EXPECT_FALSE(is_within_guarantee(jobs_.at(task.stage.job_id).user_index));
       EXPECT_EQ(jobs_.at(task.stage.job_id).tasks.erase(task.allocation_id), 1U);
       ++jobs_.at(task.stage.job_id).waiting_task_count;
     }
     for (const GangPlacement& placement : decisions.gangs) apply_placement(placement);
     for (const GangPreemption& preemption : decisions.preemptions) {
       Job& job = jobs_.at(preemption.stage.job_id);
-      EXPECT_TRUE(job.attempt && (!job.is_running() || job.has_tasks())) << preemption.reason;
+      ASSERT_TRUE(job.attempt) << preemption.reason;
+      if (job.is_running() && !(job.has_tasks() && preemption.reason.starts_with("gangs hold all slots"))) {
+        EXPECT_TRUE(has_accounts_ && !is_within_guarantee(job.user_index)) << preemption.reason;
+        ++preemption_count_;
+      }
+      job.request.progress.preemption_count += job.is_running() ? 1 : 0;
       fence_attempt(job);
     }
     for (const ProcessPlacement& task : decisions.processes) {
@@ -184,6 +267,9 @@ class OpenInputModel {
   }
 
   std::mt19937 random_;
+  bool has_accounts_;
+  std::map<uint32_t, uint32_t> guarantees_;  ///< By user index.
+  int preemption_count_ = 0;
   Scheduler scheduler_;
   TimePoint now_;
   uint64_t job_count_ = 0;
@@ -192,10 +278,11 @@ class OpenInputModel {
 };
 
 TEST(OpenInputPropertyTest, RandomHistoriesAreSafeAndLive) {
-  for (uint32_t seed = 0; seed < 2000 && !HasFailure(); ++seed) {
+  for (uint32_t seed = 0; seed < 3000 && !HasFailure(); ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
-    OpenInputModel model(seed);
+    OpenInputModel model(seed, /*has_accounts=*/seed >= 2000);
     for (int step = 0; step < 120; ++step) model.apply_random_operation();
+    if (seed >= 2000) model.check_guarantee();
     model.check_liveness();
   }
 }

@@ -43,10 +43,10 @@ TEST_F(RankResourcesTest, RefusesRanksThatFitOnlyTheSumOfTheWorkers) {
               HasError(ErrorCode::kInvalidArgument, "at most 8 cores, 2 GPUs and 10 GB"));
 }
 
-TEST_F(RankResourcesTest, ReservationHoldsGpusAgainstAllButHigherPriorities) {
+TEST_F(RankResourcesTest, ReservationHoldsGpusAgainstLowerPriorities) {
   add_gpu_workers(1);
   GangRequest request{.rank_count = 2, .is_ready = false, .reserves_slots = true, .rank_resources = kOneGpu};
-  const StageKey scan = submit_gang(request);
+  const StageKey scan = submit_gang(request, {.priority = 1});
   EXPECT_EQ(make_decisions().reservations.size(), 1U);
   submit_gang({.rank_count = 1, .rank_resources = kOneGpu});
   EXPECT_TRUE(make_decisions().gangs.empty());

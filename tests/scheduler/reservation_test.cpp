@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include <random>
 
 #include "scheduler/scheduler_fixture.h"
@@ -45,9 +43,9 @@ TEST_F(ReservationTest, LendsNoSlotToAProtectedTask) {
   EXPECT_THAT(make_decisions().processes, ElementsAre(testing::Not(is_borrowed)));
 }
 
-TEST_F(ReservationTest, HoldsSlotsAgainstOtherGangs) {
+TEST_F(ReservationTest, HoldsSlotsAgainstGangsThatItCouldNotPreempt) {
   add_workers({4, 4});
-  const StageKey scan = submit_scan(6);
+  const StageKey scan = submit_scan(6, {.priority = 1});
   submit_gang({4});
   EXPECT_THAT(make_decisions().gangs, IsEmpty());
   EXPECT_THAT(scheduler_.get_wait_reason(scan), HasSubstr("has reserved 6 slots"));
@@ -76,7 +74,6 @@ TEST_F(ReservationTest, ProducerTasksEvictOtherJobsBorrowers) {
   EXPECT_EQ(count_processes(decisions, producer), 3);
 }
 
-// Expected failures: journal/bugs/coordinator/borrowers-survive-a-worker-pause.md.
 class InterruptedReservationTest : public ReservationTest, public testing::WithParamInterface<bool> {};
 
 TEST_P(InterruptedReservationTest, GangStillEvictsItsBorrowers) {
@@ -92,7 +89,7 @@ TEST_P(InterruptedReservationTest, GangStillEvictsItsBorrowers) {
     make_decisions();
   }
   scheduler_.request_gang(scan, {.rank_count = 4, .reserves_slots = true});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(make_decisions().gangs.size(), 1U), "gangs.size()");
+  EXPECT_EQ(make_decisions().gangs.size(), 1U);
 }
 
 INSTANTIATE_TEST_SUITE_P(PauseOrDrain, InterruptedReservationTest, testing::Bool());
@@ -117,7 +114,7 @@ TEST_F(ReservationTest, PreemptsOnlyWhenGangStarts) {
 
 TEST_F(ReservationTest, ReplacesLostWorker) {
   add_workers({4, 4, 4});
-  const StageKey scan = submit_scan(8);
+  const StageKey scan = submit_scan(8, {.priority = 1});
   make_decisions();
   scheduler_.set_worker_live({1}, false);
   submit_gang({4});

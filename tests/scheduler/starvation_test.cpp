@@ -80,13 +80,17 @@ TEST_F(StarvationTest, ReservationTakesTheSlotsOfItsOwnTasksBeforePreempting) {
   EXPECT_THAT(make_decisions().evictions, testing::ElementsAre(is_younger, is_younger));
 }
 
-TEST_F(StarvationTest, ReadyReservationTakesTheSlotsOnlyOfItsUsersUnreadyOne) {
+TEST_F(StarvationTest, ReservationWithoutInputBlocksNoOtherUserAndIsFirstOnceItIsReady) {
   add_workers({4});
-  submit_gang({.rank_count = 4, .is_ready = false, .reserves_slots = true}, {.user = "scan"});
+  const StageKey scan =
+      submit_gang({.rank_count = 4, .is_ready = false, .reserves_slots = true}, {.user = "scan"});
   make_decisions();
-  submit_gang({.rank_count = 4, .reserves_slots = true}, {.user = "other"});
-  EXPECT_THAT(make_decisions().gangs, IsEmpty());
-  expect_gang_start(submit_gang({.rank_count = 4, .reserves_slots = true}, {.user = "scan"}));
+  const GangPlacement other = expect_gang_start(submit_gang({4}, {.user = "other"}));
+  submit_gang({4}, {.user = "third"});
+  make_decisions();
+  scheduler_.request_gang(scan, {.rank_count = 4, .reserves_slots = true});
+  scheduler_.release_allocation(other.allocation_id);
+  expect_gang_start(scan);
 }
 
 TEST_F(StarvationTest, ReadyReservationEvictsNoTaskOfAnEarlierOne) {

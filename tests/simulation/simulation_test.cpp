@@ -19,7 +19,8 @@ BranchCounts check_seeds(uint64_t seed_count, const ScenarioOptions& options) {
   for (uint64_t seed = 0; seed < seed_count; ++seed) {
     const ScenarioResult result = run_scenario(seed, options);
     EXPECT_EQ(result.violation, "") << "reproduce with: run_simulation --trace --seed " << seed
-                                    << (options.has_storage_faults ? " --storage-faults" : "");
+                                    << (options.has_storage_faults ? " --storage-faults" : "")
+                                    << (options.has_accounts ? " --accounts" : "");
     for (const auto& [name, count] : result.branch_counts) branch_counts[name] += count;
   }
   return branch_counts;
@@ -31,6 +32,13 @@ TEST(SimulationTest, KeepsPromisesUnderStorageFaults) {
                                       "disk reported as failed", "corrupt replica detected"}) {
     EXPECT_GT(branch_counts[name], 0U) << name;
   }
+}
+
+TEST(SimulationTest, KeepsPromisesWithAccounts) {
+  BranchCounts branch_counts = check_seeds(60, {.has_accounts = true});
+  for (const std::string_view name :
+       {"gang preempted by a higher priority", "gang preempted for a guarantee", "leader deposed"})
+    EXPECT_GT(branch_counts[name], 0U) << name;
 }
 
 TEST(SimulationTest, KeepsPromisesUnderRandomFaults) {

@@ -8,6 +8,7 @@
 #include "ptycho/pipeline/scan_abort.h"
 #include "ptycho/pipeline/scan_positions.h"
 #include "ptycho/pipeline/series_position_file.h"
+#include "ptycho/pipeline/storage_quota.h"
 #include "ptycho/positions/position_source.h"
 #include "ptycho/records/scan_plan.h"
 
@@ -164,6 +165,7 @@ Status ScanOperations::record_series(const ScanStatus& status) {
 Status ScanOperations::create_stream(const ScanStatus& status) {
   const StoredScan scan(client_, status.get_stream_name());
   if (status.version == 1) {
+    LOCKSTEP_RETURN_IF_ERROR(check_storage_quota(client_, scan.get_name(), labels_));
     // The frames are stored even if the options of an earlier job cannot be read now.
     const auto options = options_history_.load_options(status);
     return client_.create_stream(

@@ -1,6 +1,6 @@
 # A worker's pause makes a waiting gang's borrowers unevictable
 
-This bug is open. The reviewer of [the scheduler's failover](scheduler-state-after-failover.md) found it on the real programs.
+The reviewer of [the scheduler's failover](scheduler-state-after-failover.md) found it on the real programs.
 
 ## Symptom
 
@@ -15,10 +15,9 @@ Such a gang waits until those tasks end, or fails at its `queue_timeout`. A gang
 
 ## Fix
 
-None was attempted. The reviewer proposed to mark borrowers in their allocation, and to let `grow_reservation` take them at equal priority.
-That also changes the per-priority totals of each tier, from which `can_complete_reservation` predicts the result. If the two disagree, an assertion stops the leader.
-There was too little time to test such a change.
+A task that borrows from a gang of its own priority gets an `EffectivePriority` just below that priority, and keeps it when the reservation is cleared. The totals of each tier are indexed by
+that value, so `can_complete_reservation` and `grow_reservation` agree without a special case.
 
 ## Test
 
-`InterruptedReservationTest.GangStillEvictsItsBorrowers` in `tests/scheduler/reservation_test.cpp` is an expected failure for both triggers.
+`InterruptedReservationTest.GangStillEvictsItsBorrowers` in `tests/scheduler/reservation_test.cpp` covers both triggers.

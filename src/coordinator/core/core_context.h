@@ -22,6 +22,7 @@ struct CoreCounters {
   Duration evicted_task_duration{};          ///< The run time that evictions have discarded.
   uint64_t gang_attempt_count = 0;
   uint64_t gang_fence_count = 0;
+  uint64_t gang_preemption_count = 0;
   uint64_t gang_commit_count = 0;
   uint64_t worker_loss_count = 0;
 };

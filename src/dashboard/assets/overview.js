@@ -42,6 +42,17 @@ function createPipelineList({pipelineJobs}) {
   return createSection("Pipelines", createTable(["Pipeline", "User", "Job state"], rows, "No pipeline runs."));
 }
 
+function createAccountList({accounts}) {
+  if (accounts.length === 0) return createElement("div", {});
+  const formatSize = (sizeBytes) => sizeBytes === null ? "none" : `${(sizeBytes / 1e9).toFixed(2)} GB`;
+  const rows = accounts.map((account) => [
+    account.name, account.guaranteed_slot_count, account.used_slot_count, account.maximum_priority ?? "none",
+    formatSize(account.storage_quota_bytes), formatSize(account.stored_bytes), account.users.join(", "),
+  ]);
+  const headings = ["Account", "Guaranteed slots", "Used slots", "Maximum priority", "Quota", "Stored", "Users"];
+  return createSection("Accounts", createTable(headings, rows));
+}
+
 function createSlotBar({jobs, metrics}) {
   const getWidth = (slotCount) => formatPercentage(slotCount, metrics.lockstep_slots);
   const isLarge = (job) => job.used_slot_count >= MINIMUM_SEGMENT_FRACTION * metrics.lockstep_slots;
@@ -109,6 +120,6 @@ function createJobList({jobs, time}) {
 export async function loadOverview() {
   const overview = await fetchJson("overview");
   overview.pipelineJobs = await listPipelineJobs(overview.jobs);
-  return [createSummary, createPipelineList, createSlotBar, createWorkerGrid, createQueue, createJobList]
+  return [createSummary, createPipelineList, createAccountList, createSlotBar, createWorkerGrid, createQueue, createJobList]
     .map((createPart) => createPart(overview));
 }

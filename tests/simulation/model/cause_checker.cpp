@@ -5,6 +5,7 @@
 namespace lockstep::simulation {
 namespace {
 
+constexpr uint32_t kMaximumPreemptedAttemptNumber = 100;
 /// Covers the lifetime of the leader's evidence and its tests of a suspected worker.
 constexpr Duration kQuarantineDelay = 60s;
 
@@ -24,7 +25,7 @@ void CauseChecker::record_fault(Severity severity, std::set<WorkerId> worker_ids
 void CauseChecker::check_abort(const proto::LaunchGang& launch, std::optional<TimePoint> start_time,
                                bool has_finished, bool has_batched_input) {
   const AttemptKey key{launch.job_id(), launch.stage_index(), launch.attempt_number()};
-  if (replaced_attempts_.contains(key)) return;
+  if (replaced_attempts_.contains(key) || outranked_attempts_.contains(key)) return;
   if (cancelled_job_ids_.contains(launch.job_id())) return;
   if (has_batched_input && preempted_attempts_.contains(key)) return;
   // Until a commit has recorded a task's batch, only the worker that ran it can report it to a new leader.
@@ -39,6 +40,29 @@ void CauseChecker::check_abort(const proto::LaunchGang& launch, std::optional<Ti
   if (has_cause) return;
   attempts_stopped_without_cause_.insert(key);
   if (!has_finished || fenced_attempts_.contains(key)) check_saved_verdict(key);
+}
+
+void CauseChecker::record_preemption(const AttemptKey& key, const std::string& reason) {
+  kernel_.check_invariant(key.attempt_number < kMaximumPreemptedAttemptNumber,
+                          "livelock: attempt {} of job {} was {}", key.attempt_number, key.job_id, reason);
+  if (reason.find("has a higher priority") != std::string::npos) {
+    kernel_.count_branch("gang preempted by a higher priority");
+    // A client may not have learnt its job's identifier yet.
+    const uint64_t claimant_id = parse_number_after(reason, "job ");
+    kernel_.check_invariant(!priorities_.contains(claimant_id) || !priorities_.contains(key.job_id) ||
+                                priorities_[claimant_id] > priorities_[key.job_id],
+                            "job {} was {}", key.job_id, reason);
+    outranked_attempts_.insert(key);
+  } else if (reason.find("account guarantees") != std::string::npos) {
+    kernel_.count_branch("gang preempted for a guarantee");
+    kernel_.check_invariant(has_guarantees_, "job {} was {}", key.job_id, reason);
+    outranked_attempts_.insert(key);
+  } else {
+    kernel_.count_branch(reason.find("GPUs or memory") != std::string::npos
+                             ? "loading gang preempted for its memory"
+                             : "gang preempted for another reason");
+    preempted_attempts_.insert(key);
+  }
 }
 
 void CauseChecker::check_saved_verdict(const AttemptKey& key) const {
@@ -77,12 +101,8 @@ void CauseChecker::check_log_line(const std::string& line) {
     fenced_attempts_.insert(key);
     if (line.find("neither the leader nor its peers") != std::string::npos)
       kernel_.count_branch("gang fenced before its worker was lost");
-    if (const size_t position = line.find("preempted: "); position != std::string::npos) {
-      const bool lacks_memory = line.find("GPUs or memory", position) != std::string::npos;
-      kernel_.count_branch(lacks_memory ? "loading gang preempted for its memory"
-                                        : "gang preempted for another reason");
-      preempted_attempts_.insert(key);
-    }
+    if (const size_t position = line.find("preempted: "); position != std::string::npos)
+      record_preemption(key, line.substr(position));
     if (line.find("the input was lost") != std::string::npos) attempts_with_lost_input_.insert(key);
     check_saved_verdict(key);
     if (const uint32_t straggler_id = parse_number_after(line, "replace the straggler worker ")) {

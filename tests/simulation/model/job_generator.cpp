@@ -129,4 +129,11 @@ proto::JobSpec generate_stream_job(World& world, const std::string& name) {
   return spec;
 }
 
+void add_contention(World& world, proto::JobSpec& spec) {
+  spec.set_priority(static_cast<int32_t>(world.kernel.draw_integer(0, 3)) - 1);
+  for (proto::Stage& stage : *spec.mutable_stages()) {
+    if (world.kernel.draw_boolean(0.7)) stage.set_minimum_initial_rank_count(stage.minimum_rank_count());
+  }
+}
+
 }  // namespace lockstep::simulation

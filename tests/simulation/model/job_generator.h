@@ -14,4 +14,7 @@ proto::JobSpec generate_batch_job(World& world, const std::string& name);
 /// Returns tasks that consume the stream `name`, followed by a gang that reserves its slots.
 proto::JobSpec generate_stream_job(World& world, const std::string& name);
 
+/// Gives the job one of four priorities, and lets the scheduler select the rank counts of some gangs.
+void add_contention(World& world, proto::JobSpec& spec);
+
 }  // namespace lockstep::simulation

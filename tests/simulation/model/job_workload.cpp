@@ -76,6 +76,7 @@ void JobWorkload::submit_job() {
     job_id_ = response.job_id();
     world_.kernel.check_invariant(job_id_ != 0, "{} was refused: {}", spec_.name(),
                                   response.error().message());
+    world_.causes.record_priority(job_id_, spec_.priority());
     for (const proto::Stage& stage : spec_.stages())
       world_.kernel.print_trace("job {} has stage {}", job_id_, describe_stage(stage));
     poll_job();

@@ -1,5 +1,7 @@
 #include "simulation/model/scenario.h"
 
+#include <numeric>
+
 #include "simulation/model/fault_injector.h"
 #include "simulation/model/job_generator.h"
 
@@ -27,7 +29,9 @@ ClusterShape draw_cluster_shape(Kernel& kernel, const ScenarioOptions& options) 
 class Scenario {
  public:
   Scenario(Kernel& kernel, const ScenarioOptions& options)
-      : kernel_(kernel), options_(options), job_count_(kernel.draw_integer(2, 5)) {}
+      : kernel_(kernel),
+        options_(options),
+        job_count_(kernel.draw_integer(2, 5) + (options.has_accounts ? 4 : 0)) {}
 
   void run_phases() {
     // A coordinator refuses a gang that exceeds the workers that have ever registered.
@@ -35,6 +39,10 @@ class Scenario {
     faults_.emplace(cluster_, clients_[0], jobs_, kFaultPhaseDuration, options_.has_storage_faults);
     for (size_t index = 0; index < job_count_; ++index) {
       kernel_.schedule_action(kernel_.draw_duration(500ms, kFaultPhaseDuration), [this] { add_job(); });
+    }
+    if (options_.has_accounts) {
+      for (const Duration delay : {Duration(), kernel_.draw_duration(1s, kFaultPhaseDuration)})
+        kernel_.schedule_action(delay, [this] { change_accounts(); });
     }
     wait_until_resolved([this] { return find_unfinished_job(); }, kCompletionTimeout);
     wait_until_resolved([this] { return find_leak_or_missing_replica(); }, kConvergenceTimeout);
@@ -50,6 +58,7 @@ class Scenario {
     const auto generate_job = kernel_.draw_boolean(0.4) ? generate_stream_job : generate_batch_job;
     SimulatedClient& client = kernel_.draw_element(clients_);
     proto::JobSpec spec = generate_job(cluster_.world, name);
+    if (options_.has_accounts) add_contention(cluster_.world, spec);
     for (proto::Stage& stage : *spec.mutable_stages()) {
       if (stage.is_output() && cluster_.world.shape.pages_out_datasets)
         stage.set_saved_name(fmt::format("{}/{}", name, stage.name()));
@@ -68,6 +77,21 @@ class Scenario {
     }
     wait_until_resolved([this] { return find_unfinished_job(); }, kCompletionTimeout);
     wait_until_resolved([this] { return find_leak_or_missing_replica(); }, kConvergenceTimeout);
+  }
+
+  /// A refusal, because the guarantees exceed the slots, is as good a case as any other.
+  void change_accounts() {
+    const std::vector<uint32_t>& slot_counts = cluster_.world.shape.slot_counts;
+    for (const char* user : {"first", "second"}) {
+      proto::ClientRequest request;
+      proto::Account& account = *request.mutable_set_account();
+      account.set_name(user);
+      account.add_users(user);
+      account.set_guaranteed_slot_count(
+          kernel_.draw_integer(0, std::reduce(slot_counts.begin(), slot_counts.end()) * 2 / 3));
+      cluster_.world.causes.record_guarantee();
+      clients_[0].send_request(request, [](const proto::ClientResponse&) {});
+    }
   }
 
   /// `find_problem` returns a description, or an empty string once there is no problem.

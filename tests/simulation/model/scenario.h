@@ -15,6 +15,8 @@ struct ScenarioOptions {
   bool prints_trace = false;  ///< Prints the events to standard error.
   /// Adds full, failing, hung and corrupt disks, and gives half of the clusters three stream replicas.
   bool has_storage_faults = false;
+  /// Adds jobs, priorities, ranges of rank counts, and guarantees that change during the faults.
+  bool has_accounts = false;
 };
 
 ScenarioResult run_scenario(uint64_t seed, const ScenarioOptions& options = {});

@@ -29,6 +29,7 @@ int main(int argument_count, char** arguments) {
   application.add_flag("--trace", options.prints_trace, "Print the events and the coordinator's log");
   application.add_flag("--storage-faults", options.has_storage_faults,
                        "Add full, failing, hung and corrupt disks");
+  application.add_flag("--accounts", options.has_accounts, "Add jobs, priorities and changing accounts");
   CLI11_PARSE(application, argument_count, arguments);
 
   for (const int signal_number : {SIGABRT, SIGSEGV}) std::signal(signal_number, print_crash_message);

@@ -80,8 +80,8 @@ Status GangAttempts::restore_record(const RecordSnapshot& snapshot) {
     register_attempt(attempt, /*has_processes=*/has_active_attempt() && &attempt == &get_last_attempt());
   if (has_active_attempt() && !is_awaiting_slots()) {
     const proto::Stage& spec = stage_.get_spec();
-    allocation_id_ =
-        context_.scheduler.adopt_gang(key_, list_nodes(), get_rank_resources(spec), spec.defers_slots());
+    allocation_id_ = context_.scheduler.adopt_gang(key_, list_nodes(), get_rank_resources(spec),
+                                                   spec.defers_slots(), get_progress());
   }
   return {};
 }
@@ -222,6 +222,16 @@ uint64_t GangAttempts::get_commit_count(AttemptId attempt_id) const {
       std::ranges::find(history_.attempts(), attempt_id.value, &proto::AttemptRecord::attempt_id);
   LOCKSTEP_CHECK(attempt != history_.attempts().end());
   return attempt->commit_count();
+}
+
+GangProgress GangAttempts::get_progress() const {
+  const auto has_lost_its_work = [&](const proto::AttemptRecord& attempt) {
+    return attempt.info().is_preempted() && !attempt.lacks_slots() &&
+           attempt.info().restored_round() == history_.acknowledged_round();
+  };
+  return {.has_checkpoint = last_commit_ != nullptr,
+          .preemption_count =
+              static_cast<uint32_t>(std::ranges::count_if(history_.attempts(), has_lost_its_work))};
 }
 
 bool GangAttempts::has_active_attempt() const {

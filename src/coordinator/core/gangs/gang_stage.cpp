@@ -346,6 +346,7 @@ void GangStage::apply_commit(const proto::CommitGang& commit) {
   if (!commit.is_output()) {
     batches_.release_batches();
     if (attempts_.is_awaiting_slots()) return;
+    context_.scheduler.record_gang_checkpoint(key_);
     if (const auto straggler = health_monitor_.record_checkpoint(commit.round()))
       replace_straggler(*straggler);
     return;
@@ -416,12 +417,6 @@ void GangStage::handle_attempt_lost(AttemptId attempt_id, WorkerId worker_id, co
 void GangStage::handle_planned_stop(AttemptId attempt_id, WorkerId worker_id, const Status& cause) {
   if (is_active_attempt(attempt_id)) fence_uncounted_attempt(make_worker_failure(worker_id, cause));
   handle_released(attempt_id, worker_id);
-}
-
-void GangStage::preempt_attempt(const std::string& reason) {
-  if (attempts_.has_active_attempt())
-    fence_uncounted_attempt(
-        make_infrastructure_failure(make_error(ErrorCode::kAborted, "preempted: {}", reason)));
 }
 
 void GangStage::fence_uncounted_attempt(proto::Failure failure) {

@@ -1,6 +1,7 @@
-// What a GangStage requests from the scheduler.
+// What a GangStage requests from the scheduler, and yields to it.
 #include <algorithm>
 
+#include "common/failure_message.h"
 #include "common/rank_resources.h"
 #include "coordinator/core/gangs/gang_stage.h"
 
@@ -16,10 +17,13 @@ GangRequest GangStage::make_request() const {
                       .rank_resources = get_rank_resources(spec_),
                       .shrinks_at_once = spec_.defers_reservation(),
                       .defers_slots = spec_.defers_slots(),
-                      .spare_workers = spares_.get_workers()};
+                      .spare_workers = spares_.get_workers(),
+                      .progress = attempts_.get_progress()};
+  request.was_preempted =
+      !request.previous_nodes.empty() && attempts_.get_last_attempt().info().is_preempted();
   if (spec_.minimum_initial_rank_count() == 0) return request;
   request.shrinks_at_once = true;
-  if (attempts_.get_last_commit() == nullptr) {
+  if (!request.progress.has_checkpoint) {
     if (request.minimum_rank_count == 0 || request.minimum_rank_count > spec_.minimum_initial_rank_count())
       request.minimum_rank_count = spec_.minimum_initial_rank_count();
     return request;
@@ -69,6 +73,14 @@ void GangStage::request_loading_slots() {
   request.loading_nodes = request.previous_nodes;
   context_.scheduler.request_gang(key_, request);
   health_monitor_.set_reservation_testing(!request.is_ready);
+}
+
+void GangStage::preempt_attempt(const std::string& reason) {
+  if (!attempts_.has_active_attempt()) return;
+  ++context_.counters.gang_preemption_count;
+  attempts_.get_history().mutable_attempts()->rbegin()->mutable_info()->set_is_preempted(true);
+  fence_uncounted_attempt(
+      make_infrastructure_failure(make_error(ErrorCode::kAborted, "preempted: {}", reason)));
 }
 
 void GangStage::reserve_producer_slots() {

@@ -96,6 +96,7 @@ Status ClientService::open_session(Caller caller, const PeerIdentity& identity,
   session.session_id = request.session_id();
   session.principal.user = is_acting ? request.acting_user() : identity.name;
   session.principal.is_administrator = identity.role == PeerRole::kAdministrator && !is_acting;
+  session.principal.is_service = identity.role == PeerRole::kWorker;
 
   proto::ClientResponse response;
   response.mutable_session()->set_user(session.principal.user);
@@ -144,7 +145,18 @@ Status ClientService::dispatch_request(Caller caller, const proto::ClientRequest
       return wait_for_job(caller, session, request);
     case proto::ClientRequest::kGetJob:
       return wait_for_job(caller, session, request);
+    case proto::ClientRequest::kSetAccount:
+    case proto::ClientRequest::kDeleteAccount:
+      LOCKSTEP_RETURN_IF_ERROR(
+          request.has_set_account()
+              ? jobs_.get_accounts().set_account(session.principal, request.set_account())
+              : jobs_.get_accounts().delete_account(session.principal, request.delete_account()));
+      context_.writer.call_when_durable([this, caller] { send_response(caller, {}); });
+      return {};
     case proto::ClientRequest::kStorage:
+      if (!session.principal.is_service)
+        LOCKSTEP_RETURN_IF_ERROR(
+            jobs_.get_accounts().check_storage_request(session.principal.user, request.storage()));
       context_.catalog->handle_request({caller.connection_id.value, caller.request_id, session.session_id,
                                         session.principal.user, session.principal.is_administrator},
                                        request.storage());
@@ -264,6 +276,8 @@ Status ClientService::wait_for_job(Caller caller, Session& session, const proto:
 
 proto::ClusterInfo ClientService::describe_cluster(const Principal& principal) const {
   proto::ClusterInfo info = jobs_.describe_cluster();
+  if (const proto::Account* account = context_.scheduler.find_account(principal.user))
+    info.set_account_name(account->name());
   for (const proto::CoordinatorInfo& coordinator : info.coordinators()) {
     if (!coordinator.is_leader() || coordinator.dashboard_address().empty()) continue;
     const double expiration_time =

@@ -68,6 +68,7 @@ void add_service_metrics(const JobController& job, proto::ClusterInfo& cluster) 
 }  // namespace
 
 Status JobTable::load_records(const RecordSnapshot& snapshot) {
+  LOCKSTEP_RETURN_IF_ERROR(accounts_.load_records(snapshot));
   proto::JobCounterRecord counter;
   if (snapshot.bodies.contains(kJobCounterKey))
     LOCKSTEP_RETURN_IF_ERROR(snapshot.parse_record(kJobCounterKey, counter));
@@ -117,7 +118,15 @@ Result<JobId> JobTable::submit_job(const Principal& principal, const proto::Subm
   LOCKSTEP_ASSIGN_OR_RETURN(proto::JobRecord record,
                             validate_job(submission, context_.scheduler, *context_.catalog));
   LOCKSTEP_RETURN_IF_ERROR(budget_.check_job(record));
+  if (!principal.is_service) LOCKSTEP_RETURN_IF_ERROR(accounts_.check_job(user, record.spec()));
   const JobId job_id{++last_job_id_.value};
+  if (const int32_t priority = accounts_.limit_priority(user, record.spec().priority());
+      priority != record.spec().priority()) {
+    logs_.append_notice(job_id,
+                        fmt::format("priority {} exceeds the account's maximum, so the job has priority {}",
+                                    record.spec().priority(), priority));
+    record.mutable_spec()->set_priority(priority);
+  }
   record.set_job_id(job_id.value);
   record.set_user(user);
   record.set_needs_sharing(!principal.is_administrator);
@@ -319,6 +328,7 @@ proto::ClusterInfo JobTable::describe_cluster() const {
     }
   }
   for (const auto& [job_id, job] : controllers_) add_service_metrics(*job, info);
+  accounts_.describe_accounts(info);
   const CoreCounters& counters = context_.counters;
   const std::pair<const char*, uint64_t> values[] = {
       {"lockstep_leader_epoch", context_.options.epoch},
@@ -331,6 +341,7 @@ proto::ClusterInfo JobTable::describe_cluster() const {
       {"lockstep_maximum_task_evictions", counters.maximum_task_eviction_count},
       {"lockstep_gang_attempts_total", counters.gang_attempt_count},
       {"lockstep_gang_fences_total", counters.gang_fence_count},
+      {"lockstep_gang_preemptions_total", counters.gang_preemption_count},
       {"lockstep_gang_commits_total", counters.gang_commit_count},
       {"lockstep_worker_losses_total", counters.worker_loss_count},
       {"lockstep_record_transactions_total", context_.writer.get_transaction_count()}};

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "coordinator/core/cluster_view.h"
+#include "coordinator/core/jobs/account_service.h"
 #include "coordinator/core/jobs/job_archive.h"
 #include "coordinator/core/jobs/job_budget.h"
 #include "coordinator/core/jobs/job_controller.h"
@@ -39,6 +40,7 @@ class JobTable final : public ClusterView {
   /// Returns the durably committed output, without locations, or kNotFound.
   Result<proto::Manifest> get_output(StageKey stage) const;
   const JobArchive& get_archive() const { return archive_; }
+  AccountService& get_accounts() { return accounts_; }
   LogStore& get_log_store() { return logs_; }
   TelemetryStore& get_telemetry_store() { return telemetry_; }
   TimelineStore& get_timeline_store() { return timelines_; }
@@ -67,6 +69,7 @@ class JobTable final : public ClusterView {
   void remove_controller(JobController& job);
 
   CoreContext& context_;
+  AccountService accounts_{context_};
   JobBudget budget_{*context_.catalog};
   JobId last_job_id_;
   std::map<JobId, std::unique_ptr<JobController>> controllers_;

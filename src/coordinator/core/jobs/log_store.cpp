@@ -10,11 +10,15 @@ size_t get_memory_size(const proto::LogChunk& chunk) {
   return sizeof(chunk) + sizeof(std::string) + chunk.text().size();
 }
 
-proto::LogChunk make_gap_notice(std::string_view cause) {
+proto::LogChunk make_notice(std::string_view text) {
   proto::LogChunk notice;
   notice.set_is_standard_error(true);
-  notice.set_text(fmt::format("lockstep: output may be missing here: {}\n", cause));
+  notice.set_text(fmt::format("lockstep: {}\n", text));
   return notice;
+}
+
+proto::LogChunk make_gap_notice(std::string_view cause) {
+  return make_notice(fmt::format("output may be missing here: {}", cause));
 }
 
 }  // namespace
@@ -29,6 +33,8 @@ void LogStore::append_chunk(JobId job_id, const proto::LogChunk& chunk) {
   while (log.size_bytes > limits_.job_size_bytes) drop_oldest_chunk(job_id);
   while (total_size_bytes_ > limits_.total_size_bytes) drop_oldest_chunk(jobs_by_log_size_.rbegin()->second);
 }
+
+void LogStore::append_notice(JobId job_id, std::string_view text) { append_chunk(job_id, make_notice(text)); }
 
 void LogStore::append_gap_notice(JobId job_id, std::string_view cause) {
   append_chunk(job_id, make_gap_notice(cause));

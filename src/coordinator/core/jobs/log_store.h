@@ -23,6 +23,8 @@ class LogStore {
   explicit LogStore(Revision epoch, const LogLimits& limits = {});
 
   void append_chunk(JobId job_id, const proto::LogChunk& chunk);
+  /// Appends a line of Lockstep's own.
+  void append_notice(JobId job_id, std::string_view text);
   /// Tells readers that output may be missing before this point of the log.
   void append_gap_notice(JobId job_id, std::string_view cause);
   /// The page is_complete if no chunk follows it. A cursor of another leader reads from the beginning.

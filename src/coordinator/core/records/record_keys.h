@@ -18,6 +18,7 @@ inline constexpr char kTokenKeyRecordKey[] = "coordinator/token_key";
 inline constexpr char kJobCounterKey[] = "coordinator/job_counter";
 inline constexpr char kReservationsKey[] = "coordinator/reservations";
 inline constexpr char kEvictionsKey[] = "coordinator/evictions";
+inline constexpr char kAccountsKey[] = "coordinator/accounts";
 inline constexpr char kQueueKey[] = "coordinator/queue";
 inline constexpr char kWorkerKeyPrefix[] = "coordinator/workers/";
 inline constexpr char kHealthKeyPrefix[] = "coordinator/health/";
