@@ -136,7 +136,9 @@ bool ProgressEngine::sleep_until_progress(const std::function<bool()>& is_done, 
     has_progress = make_progress() || is_done();
     if (has_progress) break;
     if (before_sleep) before_sleep();
-    const Duration duration = std::min(kMaximumSleepDuration, timeout - idle_time);
+    const Duration duration =
+        std::min({kMaximumSleepDuration, timeout - idle_time,
+                  std::max(node_links_.get_next_deadline() - Clock::now(), Duration())});
     meter_.end_activity(Activity::kWorking);
     state == SleepState::kEpoll ? poller_.collect_events(duration) : poller_.sleep_on_futex(duration);
     meter_.end_activity(Activity::kNone);

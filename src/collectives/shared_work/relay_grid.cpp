@@ -28,6 +28,13 @@ std::vector<uint32_t> RelayGrid::list_peers(uint32_t node_index) const {
   return peers;
 }
 
+std::vector<uint32_t> RelayGrid::list_common_peers(uint32_t first_node, uint32_t second_node) const {
+  std::vector<uint32_t> peers = list_peers(first_node);
+  const std::vector<uint32_t> others = list_peers(second_node);
+  std::erase_if(peers, [&](uint32_t peer) { return std::ranges::count(others, peer) == 0; });
+  return peers;
+}
+
 // The roots lie on the diagonal of the complete rows. A substitute is in the same column, which no other tree
 // uses.
 uint32_t RelayGrid::select_root(std::span<const NodeRole> roles, uint32_t tree_index) const {

@@ -21,6 +21,8 @@ class RelayGrid {
   /// The number of trees whose inner nodes differ.
   uint32_t column_count() const { return column_count_; }
   std::vector<uint32_t> list_peers(uint32_t node_index) const;
+  /// Returns the other nodes that are peers of both.
+  std::vector<uint32_t> list_common_peers(uint32_t first_node, uint32_t second_node) const;
 
   /// Requires a relay or a leaf in `roles`. Only these have children, and detached nodes are in no tree.
   TreeLinks find_tree_links(std::span<const NodeRole> roles, uint32_t tree_index, uint32_t node_index) const;

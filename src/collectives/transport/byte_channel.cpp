@@ -1,7 +1,9 @@
 #include "collectives/transport/byte_channel.h"
 
+#include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 namespace lockstep::collectives {
@@ -33,6 +35,11 @@ class SocketChannel final : public ByteChannel {
   bool is_writable() const override { return readiness_.is_writable; }
   bool is_readable() const override { return readiness_.is_readable; }
   bool is_closed() const override { return readiness_.is_closed; }
+
+  size_t count_unacknowledged_bytes() const override {
+    int size_bytes = 0;
+    return ioctl(socket_.get(), SIOCOUTQ, &size_bytes) == 0 ? size_bytes : 0;
+  }
 
  private:
   size_t handle_result(ssize_t result, bool& is_ready) {
@@ -70,6 +77,7 @@ class RingChannel final : public ByteChannel {
   }
   bool is_readable() const override { return incoming_.written_size_bytes != incoming_.read_size_bytes; }
   bool is_closed() const override { return false; }
+  size_t count_unacknowledged_bytes() const override { return 0; }
 
  private:
   static constexpr size_t kCapacityBytes = sizeof(SharedRing::bytes);

@@ -19,6 +19,8 @@ class ByteChannel {
   virtual bool is_readable() const = 0;
   /// Whether the peer has closed or reset the stream. Earlier bytes may still be readable.
   virtual bool is_closed() const = 0;
+  /// Returns how many of the written bytes are not known to have arrived.
+  virtual size_t count_unacknowledged_bytes() const = 0;
 };
 
 Result<std::unique_ptr<ByteChannel>> create_socket_channel(FileDescriptor socket, Poller& poller);

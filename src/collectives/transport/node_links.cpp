@@ -45,14 +45,27 @@ void NodeLinks::send_message(uint32_t transport_index, uint32_t rank, ByteSpan b
   if (!executor_.status().ok()) return;
   request_link(rank);
   Link& link = links_[rank];
-  const Header header{attempt_id_.value, transport_index, bytes.size(), Clock::now().time_since_epoch(),
+  const MessageId id{transport_index, link.next_sent_number++};
+  submit_message(rank, id, {}, bytes, is_discardable);
+  if (!is_discardable) detours_.add_message(rank, id, bytes, link.sent_size_bytes, Clock::now());
+}
+
+void NodeLinks::send_detour_message(uint32_t rank, ByteSpan header, ByteSpan payload) {
+  submit_message(rank, {kDetourTransportIndex}, header, payload, /*is_discardable=*/false);
+}
+
+void NodeLinks::submit_message(uint32_t rank, MessageId id, ByteSpan prefix, ByteSpan bytes,
+                               bool is_discardable) {
+  Link& link = links_[rank];
+  const Header header{attempt_id_.value, id, prefix.size() + bytes.size(), Clock::now().time_since_epoch(),
                       std::exchange(link.next_reported_transit, link.minimum_transit)};
-  const ByteSpan header_bytes = std::as_bytes(std::span(&header, 1));
-  const size_t size_bytes = sizeof(header) + bytes.size();
+  const std::array<ByteSpan, 3> parts{std::as_bytes(std::span(&header, 1)), prefix, bytes};
+  const size_t size_bytes = sizeof(header) + header.size_bytes;
+  link.sent_size_bytes += size_bytes;
   size_t written_size_bytes = 0;
   if (!link.connections.empty()) {
     ByteChannel& channel = *link.connections.front().channel;
-    std::array buffers{make_iovec(header_bytes), make_iovec(bytes)};
+    std::array buffers{make_iovec(parts[0]), make_iovec(parts[1]), make_iovec(parts[2])};
     if (link.queue.empty() && channel.is_writable()) written_size_bytes = channel.write_some(buffers);
     if (written_size_bytes == size_bytes || channel.is_closed()) return;
   }
@@ -64,12 +77,33 @@ void NodeLinks::send_message(uint32_t transport_index, uint32_t rank, ByteSpan b
         topology_.rank, kMaximumQueuedSizeBytes, link.queue.size(), rank));
     return;
   }
-  QueuedMessage& message = link.queue.emplace_back(QueuedMessage{.transport_index = transport_index,
+  QueuedMessage& message = link.queue.emplace_back(QueuedMessage{.transport_index = id.transport_index,
                                                                  .is_discardable = is_discardable,
                                                                  .has_begun = written_size_bytes > 0});
   message.bytes.reserve(size_bytes - written_size_bytes);
-  append_bytes(message.bytes, clip_span(header_bytes, written_size_bytes, sizeof(header)));
-  append_bytes(message.bytes, bytes.subspan(std::max(written_size_bytes, sizeof(header)) - sizeof(header)));
+  for (const ByteSpan part : parts) {
+    append_bytes(message.bytes, clip_span(part, written_size_bytes, part.size()));
+    written_size_bytes -= std::min(written_size_bytes, part.size());
+  }
+}
+
+LinkDetours::LinkStatus NodeLinks::get_link_status(uint32_t rank) {
+  const auto entry = links_.find(rank);
+  if (entry == links_.end()) return {};
+  const Link& link = entry->second;
+  return {!link.connections.empty() && !link.connections.front().channel->is_closed(),
+          link.next_received_number, link.receive_time};
+}
+
+uint64_t NodeLinks::count_acknowledged_bytes(uint32_t rank) {
+  const Link& link = links_[rank];
+  if (link.connections.empty()) return 0;
+  const ByteChannel& channel = *link.connections.front().channel;
+  if (channel.is_closed()) return link.sent_size_bytes;
+  uint64_t pending_size_bytes = channel.count_unacknowledged_bytes();
+  for (const QueuedMessage& message : link.queue)
+    pending_size_bytes += message.bytes.size() - message.written_size_bytes;
+  return link.sent_size_bytes - std::min(pending_size_bytes, link.sent_size_bytes);
 }
 
 void NodeLinks::discard_messages(uint32_t transport_index, uint32_t rank) {
@@ -100,6 +134,12 @@ bool NodeLinks::advance_transfers() {
     if (!link.queue.empty() && !link.connections.empty()) has_progress |= write_messages(link);
     for (Connection& connection : link.connections) has_progress |= read_messages(rank, connection);
   }
+  for (const NodeMessage& message : std::exchange(detour_messages_, {})) {
+    if (!detours_.handle_message(message.node_index, message.bytes, Clock::now()))
+      executor_.report_error(
+          make_error(ErrorCode::kInternal, "rank {} sent a malformed detour message", message.node_index));
+  }
+  if (detours_.get_next_deadline() != TimePoint::max()) detours_.check_links(Clock::now());
   return has_progress;
 }
 
@@ -154,16 +194,28 @@ void NodeLinks::parse_bytes(uint32_t rank, Connection& connection, ByteSpan& byt
   if (connection.payload.size() < header.size_bytes) return;
   // The difference of the clocks cancels in the sum of both directions.
   Link& link = links_[rank];
-  const Duration transit = link.next_reported_transit = Clock::now().time_since_epoch() - header.send_time;
+  link.receive_time = Clock::now();
+  const Duration transit = link.next_reported_transit =
+      link.receive_time.time_since_epoch() - header.send_time;
   link.minimum_transit = std::min(link.minimum_transit, transit);
   if (header.reverse_transit != kUnknownTransit)
     link.longest_round_trip =
         std::max(link.longest_round_trip.value_or(Duration()), transit + header.reverse_transit);
-  NodeMessage message{rank, std::exchange(connection.payload, {})};
   connection.header_size_bytes = 0;
-  if (header.transport_index >= next_transport_indices_[header.transport_index % 2] ||
-      inboxes_.contains(header.transport_index))
-    inboxes_[header.transport_index].push_back(std::move(message));
+  std::vector<std::byte> payload = std::exchange(connection.payload, {});
+  if (header.id.transport_index == kDetourTransportIndex) {
+    detour_messages_.push_back({rank, std::move(payload)});
+  } else if (!precedes(header.id.number,
+                       link.next_received_number)) {  // Otherwise a detour has delivered it.
+    deliver_message(rank, header.id, std::move(payload));
+  }
+}
+
+void NodeLinks::deliver_message(uint32_t rank, MessageId id, std::vector<std::byte> bytes) {
+  links_[rank].next_received_number = id.number + 1;
+  if (id.transport_index >= next_transport_indices_[id.transport_index % 2] ||
+      inboxes_.contains(id.transport_index))
+    inboxes_[id.transport_index].push_back({rank, std::move(bytes)});
 }
 
 Duration NodeLinks::take_link_delay() {

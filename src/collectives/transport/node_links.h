@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "collectives/transport/link_detours.h"
 #include "collectives/transport/link_source.h"
 #include "lockstep/node_transport.h"
 
@@ -12,13 +13,17 @@ namespace lockstep::collectives {
 
 /// Unlike a Messenger, it reads every message when it arrives and copies what it cannot write at once, so
 /// neither end waits for the other. It reports errors to the executor.
-class NodeLinks {
+class NodeLinks final : private LinkDetours::Links {
  public:
   /// For the messages that are queued for all ranks.
   static constexpr size_t kMaximumQueuedSizeBytes = 4096 * kMebibyte;
 
   NodeLinks(const Topology& topology, Executor& executor, AttemptId attempt_id, LinkSource& link_source)
-      : topology_(topology), executor_(executor), attempt_id_(attempt_id), link_source_(link_source) {}
+      : topology_(topology),
+        executor_(executor),
+        attempt_id_(attempt_id),
+        link_source_(link_source),
+        detours_(topology, *this) {}
 
   /// Returns the index of the next transport.
   uint32_t open_transport(Granularity granularity);
@@ -39,6 +44,10 @@ class NodeLinks {
 
   /// Uses the events that the poller has collected. Returns whether any byte moved.
   bool advance_transfers();
+  /// Returns when advance_transfers is due without an event.
+  TimePoint get_next_deadline() const {
+    return is_active() ? detours_.get_next_deadline() : TimePoint::max();
+  }
 
   /// See SumExchange::take_link_delay.
   Duration take_link_delay();
@@ -49,10 +58,11 @@ class NodeLinks {
 
  private:
   static constexpr Duration kUnknownTransit = Duration::max();
+  static constexpr uint32_t kDetourTransportIndex = UINT32_MAX;
 
   struct Header {
     uint64_t attempt_id;
-    uint64_t transport_index;
+    MessageId id;
     uint64_t size_bytes;
     Duration send_time;  ///< On the sender's clock.
     /// The receive time minus the `send_time` of the latest message in the other direction. After it has been
@@ -80,13 +90,24 @@ class NodeLinks {
     std::list<QueuedMessage> queue;
     std::set<uint32_t> discarding_transports;
     bool is_requested = false;
+    uint64_t sent_size_bytes = 0;  ///< Including the queue.
+    uint32_t next_sent_number = 0;
+    uint32_t next_received_number = 0;
+    TimePoint receive_time;  ///< Of the latest message.
     // Of the messages from the rank. They include the difference of the clocks.
     Duration next_reported_transit = kUnknownTransit;
     Duration minimum_transit = kUnknownTransit;
     std::optional<Duration> longest_round_trip;  ///< Since take_link_delay.
   };
 
+  LinkDetours::LinkStatus get_link_status(uint32_t rank) override;
+  uint64_t count_acknowledged_bytes(uint32_t rank) override;
+  void send_detour_message(uint32_t rank, ByteSpan header, ByteSpan payload) override;
+  void deliver_message(uint32_t rank, MessageId id, std::vector<std::byte> bytes) override;
+
   void request_link(uint32_t rank);
+  /// Writes or queues the concatenation of `prefix` and `bytes`.
+  void submit_message(uint32_t rank, MessageId id, ByteSpan prefix, ByteSpan bytes, bool is_discardable);
   bool write_messages(Link& link);
   bool read_messages(uint32_t rank, Connection& connection);
   /// Removes a part of one message from the front of `bytes`.
@@ -104,6 +125,9 @@ class NodeLinks {
   size_t queued_size_bytes_ = 0;
   std::optional<uint32_t> awaited_rank_;
   std::vector<std::byte> read_buffer_;
+  LinkDetours detours_;
+  /// Handled after the direct messages that have arrived with them.
+  std::vector<NodeMessage> detour_messages_;
 };
 
 }  // namespace lockstep::collectives
