@@ -74,9 +74,11 @@ std::byte* TilePacker::pack_tile(const StridedRows& rows, std::byte* output) {
 }
 
 std::byte* TilePacker::pack_and_clear_tile(const StridedRows& rows, std::byte* output) {
-  output = pack_tile(rows, output);
-  clear_rows(rows);
-  return output;
+  std::byte* const end = pack_tile(rows, output);
+  // A block of zeros takes one byte.
+  if (static_cast<size_t>(end - output) * kPackingBlockSizeBytes != rows.row_count * rows.row_size_bytes)
+    clear_rows(rows);
+  return end;
 }
 
 bool TilePacker::unpack_tile(ByteSpan& packed, const StridedRows& rows, UnpackMode mode) {

@@ -99,12 +99,27 @@ LOCKSTEP_VECTOR_CLONES std::vector<BeamRow> find_beam_rows(std::span<const Compl
         maxima[lane] = intensities[lane] > maxima[lane] ? intensities[lane] : maxima[lane];
       return true;
     };
-    BeamRow& beam = rows[row] = {0, static_cast<uint32_t>(layout.row_block_count)};
+    BeamRow& beam = rows[row] = {{0, static_cast<uint32_t>(layout.row_block_count)}};
     while (beam.first_block < beam.end_block && add_if_dark(beam.first_block)) ++beam.first_block;
     while (beam.first_block < beam.end_block && add_if_dark(beam.end_block - 1)) --beam.end_block;
     beam.dark_intensity = std::ranges::max(maxima);
   }
   return rows;
+}
+
+Rectangle enclose_term_rows(std::span<const BlockRange> rows, FrameShape shape) {
+  const auto has_terms = [](BlockRange row) { return row.first_block < row.end_block; };
+  const int64_t first_row = std::ranges::find_if(rows, has_terms) - rows.begin();
+  const int64_t end_row = rows.rend() - std::find_if(rows.rbegin(), rows.rend(), has_terms);
+  if (end_row == 0) return {};
+  BlockRange blocks = rows[first_row];
+  for (const BlockRange row : rows.subspan(first_row, end_row - first_row)) {
+    if (has_terms(row))
+      blocks = {std::min(blocks.first_block, row.first_block), std::max(blocks.end_block, row.end_block)};
+  }
+  const auto first_column = static_cast<int64_t>(blocks.first_block * kBlockSize);
+  const auto end_column = static_cast<int64_t>(std::min<size_t>(blocks.end_block * kBlockSize, shape.width));
+  return {first_row, first_column, end_row - first_row, end_column - first_column};
 }
 
 LOCKSTEP_VECTOR_CLONES double compute_inner_product(std::span<const ComplexBlock> left,

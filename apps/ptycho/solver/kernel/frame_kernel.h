@@ -5,6 +5,7 @@
 #include <memory>
 #include <span>
 
+#include "lockstep/rectangle.h"
 #include "ptycho/records/input_records.h"
 #include "ptycho/solver/kernel/layout.h"
 
@@ -82,6 +83,9 @@ inline constexpr float kDarkIntensityFraction = 3e-4f;
 /// Returns the FrameOperands::beam_rows of `modes`. A beam includes every intensity above `dark_intensity`.
 std::vector<BeamRow> find_beam_rows(std::span<const ComplexBlock> modes, FrameShape shape,
                                     float dark_intensity);
+
+/// Returns the pixels of the frame around all blocks of FrameOperands::term_rows.
+Rectangle enclose_term_rows(std::span<const BlockRange> rows, FrameShape shape);
 
 /// Returns the real part of the inner product. The order of the additions is the same on every CPU.
 double compute_inner_product(std::span<const ComplexBlock> left, std::span<const ComplexBlock> right);

@@ -173,6 +173,9 @@ class GeneralKernel final : public FrameKernel {
 
   LOCKSTEP_VECTOR_CLONES void write_object_terms(const FrameOperands& operands) {
     const Quantization quantization = operands.object_quantization;
+    if (operands.term_rows != nullptr)
+      std::fill_n(operands.term_rows, shape_.height,
+                  BlockRange{0, static_cast<uint32_t>(layout_.row_block_count)});
     if (const PlanarView<float> terms = operands.object_terms; terms.data != nullptr) {
       visit_pixels(waves_.front(), [=](const Complex& term, size_t row, size_t column, size_t, size_t) {
         terms.get_real_row(row)[column] = term.real() * quantization.scale;

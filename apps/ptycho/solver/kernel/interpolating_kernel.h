@@ -23,20 +23,25 @@ class InterpolatingKernel {
   /// A `position_term` receives the inner products of the scaled terms with the object's derivatives. It
   /// points to where the frame's error is lower.
   float accumulate_gradients(Position fraction, FrameOperands operands, Position* position_term = nullptr);
+  /// The pixels of the latest frame outside which it added nothing to `operands.object_sums`.
+  Rectangle get_term_area() const { return term_area_; }
 
  private:
-  /// Sets `line.inputs` for line `index` of `image`, and filters it.
-  void filter_line(PlanarView<const float> image, size_t index, LineFilterOperands& line) const;
+  /// Sets `term_area_`, and the omitted terms in it to 0.
+  void select_term_area(PlanarView<float> terms);
   /// Returns the position's term.
-  Position distribute_terms(PlanarView<const float> terms, LineFilterOperands line,
-                            const FrameOperands& operands, bool computes_position_term) const;
+  Position distribute_terms(LineFilterOperands filter, const FrameOperands& operands,
+                            bool computes_position_term);
 
   FrameKernel* kernel_;
-  void (*filter_line_)(const LineFilterOperands&);
+  void (*filter_lines_)(const LineFilterOperands&);
   FrameShape shape_;
   /// The interpolated object, which the object's terms replace.
   std::vector<ComplexBlock> patch_;
-  std::vector<ComplexBlock> lines_;  ///< Scratch memory for two lines.
+  std::vector<ComplexBlock> scratch_;
+  std::vector<ComplexBlock> distributed_terms_;  ///< Of a few lines.
+  std::vector<BlockRange> term_rows_;
+  Rectangle term_area_;
 };
 
 }  // namespace lockstep::ptycho

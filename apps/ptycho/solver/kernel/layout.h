@@ -62,10 +62,14 @@ struct Quantization {
   float limit = 0;
 };
 
-/// The blocks of one row of the probe that the beam illuminates.
-struct BeamRow {
+/// Consecutive blocks of one row.
+struct BlockRange {
   uint32_t first_block = 0;
   uint32_t end_block = 0;
+};
+
+/// The blocks of one row of the probe that the beam illuminates.
+struct BeamRow : BlockRange {
   float dark_intensity = 0;  ///< No pixel of the other blocks has more, summed over the modes.
 };
 
@@ -88,9 +92,11 @@ struct FrameOperands {
   /// Receives the terms of `object_sums` in their place, with their scale but neither clamped nor rounded. It
   /// may equal `object`. Its rows must have room for whole blocks.
   PlanarView<float> object_terms;
-  /// Optional, for each row of `probe`. It lets a kernel omit the object's terms that would round to 0, and
-  /// store 0 for them in `object_terms`.
+  /// Optional, for each row of `probe`. It lets a kernel omit the object's terms that would round to 0. They
+  /// keep their values in `object_terms`.
   const BeamRow* beam_rows = nullptr;
+  /// Optional, for each row. Receives the blocks whose terms for the object were not omitted.
+  BlockRange* term_rows = nullptr;
   /// The sum of the valid pixels. Unless it is 0, the frame's exposure is fitted, as in
   /// select_amplitude_scale.
   float total_intensity = 0;

@@ -1,4 +1,4 @@
-// The interpolation of one line, which is the real or the imaginary parts of a row.
+// The interpolation of lines, which are the real or the imaginary parts of rows.
 #pragma once
 
 #include "ptycho/solver/kernel/row_operations.h"
@@ -33,32 +33,28 @@ FloatVector select_lanes(FloatVector lower, FloatVector upper, std::index_sequen
   return __builtin_shufflevector(lower, upper, (kFirstLane + kLanes)...);
 }
 
-/// Returns the result's first pixel, between cyclic copies of its ends.
-inline const float* filter_vertically(const LineFilterOperands operands) {
-  // Whole cache lines load twice as fast. Their pixels outside the frame have no effect.
-  const size_t skew = reinterpret_cast<uintptr_t>(operands.inputs[0]) / sizeof(float) % kBlockSize;
-  float* const output = operands.scratch + kBlockSize;
-  const TapVectors taps(operands.vertical);
+constexpr size_t kPrefetchLineCount = 2;
+
+/// Stores the result from element `skew` of `output`.
+inline void filter_vertically(const LineFilterOperands& operands, const TapVectors& taps, size_t index,
+                              size_t skew, float* output) {
+  const float* inputs[kTapCount];
+  unroll_loop<kTapCount>([&](size_t tap) { inputs[tap] = operands.get_input(index, tap) - skew; });
+  const float* next_input = inputs[kTapCount - 1] + kPrefetchLineCount * operands.input.stride;
   for (size_t start = 0; start < operands.width + skew; start += kBlockSize) {
-    __builtin_prefetch(operands.next_input - skew + start);
+    __builtin_prefetch(next_input + start);
     visit_block_vectors([&](size_t lane) {
-      const auto load = [&](size_t tap) {
-        return load_vector<FloatVector>(operands.inputs[tap] - skew + start + lane);
-      };
+      const auto load = [&](size_t tap) { return load_vector<FloatVector>(inputs[tap] + start + lane); };
       store_vector(taps.apply_taps(load), output + start + lane);
     });
   }
-  extend_line(output + skew, operands.width);
-  return output + skew;
 }
 
 /// Calls `store(RowVector, values)` for each vector of the result.
 template <typename Store>
-void filter_horizontally(const LineFilterOperands& operands, const float* line, Store store) {
-  const TapVectors taps(operands.horizontal);
-  line -= operands.horizontal.offset;
+void filter_horizontally(size_t width, const TapVectors& taps, const float* line, Store store) {
   auto upper = load_vector<FloatVector>(line);
-  visit_row_vectors(operands.width, [&](RowVector vector) {
+  visit_row_vectors(width, [&](RowVector vector) {
     const float* values = line + vector.block * kBlockSize + vector.first_lane;
     if constexpr (kLaneCount == kBlockSize) {
       // Each unaligned load would span two cache lines, and a shuffle is cheaper.
@@ -73,25 +69,43 @@ void filter_horizontally(const LineFilterOperands& operands, const float* line, 
   });
 }
 
-[[gnu::flatten]] inline void filter_line(const LineFilterOperands& operands) {
-  const float* line = filter_vertically(operands);
-  const auto prefetch_output = [next_output = static_cast<const float*>(operands.next_output)](
-      RowVector vector) __attribute__((always_inline)) {
-    if (vector.first_lane == 0) __builtin_prefetch(next_output + (vector.block + 1) * kBlockSize - 1);
+/// Calls `store(RowVector, values, line of output)`.
+template <typename Value, typename Store>
+void filter_lines_into(const LineFilterOperands operands, PlanarView<Value> output, Store store) {
+  const TapVectors vertical(operands.vertical);
+  const TapVectors horizontal(operands.horizontal);
+  // Whole cache lines load twice as fast. Their pixels outside the frame have no effect.
+  const size_t skew = reinterpret_cast<uintptr_t>(operands.input.data) / sizeof(float) % kBlockSize;
+  const auto get_line = [&](size_t index) {
+    return operands.scratch + index % 2 * operands.get_line_capacity() + kBlockSize;
   };
-  __builtin_prefetch(operands.next_output);
-  if (float* const output = operands.output) {
-    filter_horizontally(operands, line, [&](RowVector vector, FloatVector values) {
-      prefetch_output(vector);
-      store_vector(values, output + vector.block * kBlockSize + vector.first_lane);
-    });
-    return;
+  filter_vertically(operands, vertical, operands.first_line, skew, get_line(operands.first_line));
+  for (size_t index = operands.first_line; index < operands.end_line; ++index, output.data += output.stride) {
+    // An unaligned load of recent stores would wait for them, so the next line comes between.
+    extend_line(get_line(index) + skew, operands.width);
+    if (index + 1 < operands.end_line)
+      filter_vertically(operands, vertical, index + 1, skew, get_line(index + 1));
+    const Value* next_output = output.data + kPrefetchLineCount * output.stride;
+    __builtin_prefetch(next_output);
+    filter_horizontally(operands.width, horizontal, get_line(index) + skew - operands.horizontal.offset,
+                        [&](RowVector vector, FloatVector values) {
+                          if (vector.first_lane == 0)
+                            __builtin_prefetch(next_output + (vector.block + 1) * kBlockSize - 1);
+                          store(vector, values, output.data);
+                        });
   }
-  int32_t* const sums = operands.sums;
+}
+
+[[gnu::flatten]] inline void filter_lines(const LineFilterOperands& operands) {
+  if (operands.output.data != nullptr) {
+    return filter_lines_into(operands, operands.output,
+                             [](RowVector vector, FloatVector values, float* line) {
+                               store_vector(values, line + vector.block * kBlockSize + vector.first_lane);
+                             });
+  }
   const FloatVector limit = broadcast_value(operands.limit);
-  filter_horizontally(operands, line, [&](RowVector vector, FloatVector values) {
-    prefetch_output(vector);
-    vector.add_terms(round_clamped(values, limit), sums);
+  filter_lines_into(operands, operands.sums, [=](RowVector vector, FloatVector values, int32_t* line) {
+    vector.add_terms(round_clamped(values, limit), line);
   });
 }
 

@@ -92,13 +92,13 @@ class TermWriter {
   }
 
  private:
-  BeamRow get_whole_row() const { return {0, static_cast<uint32_t>(plan_.horizontal.block_count)}; }
+  BeamRow get_whole_row() const { return {{0, static_cast<uint32_t>(plan_.horizontal.block_count)}}; }
   BeamRow get_beam_row(size_t row) const {
     return operands_.beam_rows != nullptr ? operands_.beam_rows[row] : get_whole_row();
   }
 
   /// Returns the blocks outside which the object's terms round to 0. It does not read the probe.
-  BeamRow select_blocks(size_t row, RowResiduals residuals, auto mode_count) const {
+  BlockRange select_blocks(size_t row, RowResiduals residuals, auto mode_count) const {
     const BeamRow beam = get_beam_row(row);
     FloatVector real_sums[kBlockSize / kLaneCount] = {};
     FloatVector imaginary_sums[kBlockSize / kLaneCount] = {};
@@ -126,7 +126,7 @@ class TermWriter {
   }
 
   /// Calls `visit(RowVector, terms)` with the sums of conj(probe) * residual over the modes.
-  void visit_object_terms(size_t row, size_t next_row, BeamRow blocks, RowResiduals residuals,
+  void visit_object_terms(size_t row, size_t next_row, BlockRange blocks, RowResiduals residuals,
                           auto mode_count, auto visit) const {
     const ComplexBlock* const probe = operands_.probe + get_probe_row_index(plan_, 0, row);
     const ComplexBlock* const next_probe = operands_.probe + get_probe_row_index(plan_, 0, next_row);
@@ -147,24 +147,22 @@ class TermWriter {
   }
 
   void write_object_terms(size_t row, size_t next_row, RowResiduals residuals, auto mode_count) const {
-    const BeamRow blocks = select_blocks(row, residuals, mode_count);
+    const BlockRange blocks = select_blocks(row, residuals, mode_count);
+    if (operands_.term_rows != nullptr) operands_.term_rows[row] = blocks;
+    const BeamRow next_beam = get_beam_row(next_row);
     if (const PlanarView<float> output = operands_.object_terms; output.data != nullptr) {
+      for (size_t block = next_beam.first_block; block < next_beam.end_block; ++block)
+        prefetch_pixel(output, next_row, block * kBlockSize);
       const auto store_terms = [&](RowVector vector, const ComplexVector& terms) {
         const size_t column = vector.block * kBlockSize + vector.first_lane;
-        if (vector.first_lane == 0) prefetch_pixel(output, next_row, column);
         store_vector(terms.real, output.get_real_row(row) + column);
         store_vector(terms.imaginary, output.get_imaginary_row(row) + column);
       };
-      const auto store_zeros = [&](RowVector vector) { store_terms(vector, ComplexVector{}); };
-      visit_row_vectors(plan_.horizontal.size, 0, blocks.first_block, store_zeros);
-      visit_object_terms(row, next_row, blocks, residuals, mode_count, store_terms);
-      visit_row_vectors(plan_.horizontal.size, blocks.end_block, plan_.horizontal.block_count, store_zeros);
-      return;
+      return visit_object_terms(row, next_row, blocks, residuals, mode_count, store_terms);
     }
     const FloatVector limit = broadcast_value(operands_.object_quantization.limit);
     const PlanarView<int32_t> sums = operands_.object_sums;
     // An unaligned row has one more cache line than blocks.
-    const BeamRow next_beam = get_beam_row(next_row);
     for (size_t block = next_beam.first_block;
          block < next_beam.end_block + (next_beam.first_block < next_beam.end_block); ++block)
       prefetch_pixel(sums, next_row, block * kBlockSize);

@@ -4,6 +4,6 @@
 
 namespace lockstep::ptycho {
 
-const SimdAlgorithms kAvx2Algorithms{tiled::kPasses, strip::kPasses, filter_line};
+const SimdAlgorithms kAvx2Algorithms{tiled::kPasses, strip::kPasses, filter_lines};
 
 }  // namespace lockstep::ptycho

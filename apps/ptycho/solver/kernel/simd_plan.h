@@ -55,21 +55,32 @@ struct Filter {
   size_t offset;
 };
 
-/// Filters kTapCount lines into one, and that line cyclically. A line is the real or the imaginary parts of a
-/// row.
+/// Filters some lines of an image, cyclically in both dimensions. A line is the real or the imaginary parts
+/// of a row.
 struct LineFilterOperands {
+  /// Returns one of the kTapCount inputs of line `index`.
+  [[gnu::always_inline]] const float* get_input(size_t index, size_t tap) const {
+    index += 2 * (tap - vertical.offset);
+    return input.data +
+           (index < line_count ? index : (index + kTapCount * line_count) % line_count) * input.stride;
+  }
+  [[gnu::always_inline]] size_t get_line_capacity() const {
+    return get_planar_stride(width) + 4 * kBlockSize;
+  }
+
+  PlanarView<const float> input;  ///< Its lines are whole cache lines apart.
   size_t width = 0;
+  size_t line_count = 0;
   Filter vertical;
   Filter horizontal;
-  const float* inputs[kTapCount];  ///< They are whole cache lines apart.
-  float* scratch = nullptr;        ///< Aligned, with room for `width` values and four times kBlockSize.
-  float* output = nullptr;         ///< With room for whole blocks.
+  float* scratch = nullptr;  ///< Aligned, with twice get_line_capacity.
+  // The outputs begin with `first_line`.
+  size_t first_line = 0;
+  size_t end_line = 0;
+  PlanarView<float> output;  ///< With room for whole blocks.
   /// Without `output`, the results are clamped at `limit`, rounded and added to these.
-  int32_t* sums = nullptr;
+  PlanarView<int32_t> sums;
   float limit = 0;
-  // The lines to prefetch.
-  const float* next_input = nullptr;
-  const void* next_output = nullptr;
 };
 
 /// Copies the ends of `line` cyclically to as many elements before and after it as a Filter reads.
@@ -83,7 +94,7 @@ struct LineFilterOperands {
 struct SimdAlgorithms {
   SimdPasses tiled;
   SimdPasses strip;
-  void (*filter_line)(const LineFilterOperands& operands);
+  void (*filter_lines)(const LineFilterOperands& operands);
 };
 
 extern const SimdAlgorithms kAvx2Algorithms;

@@ -17,7 +17,8 @@ FrameProcessor::FrameProcessor(const NodeState& state)
     : state_(&state),
       kernel_(
           make_frame_kernel(state.frames.kernel_kind, state.frames.scan.frame_shape, state.model.mode_count)),
-      probe_shifter_(*kernel_) {
+      probe_shifter_(*kernel_),
+      term_rows_(state.frames.scan.frame_shape.height) {
   if (state.model.placement.position_mode != PositionMode::kWhole)
     interpolating_kernel_.emplace(*kernel_, select_fastest_kernel({kBlockSize, kBlockSize}),
                                   state.frames.scan.frame_shape);
@@ -45,35 +46,39 @@ float FrameProcessor::process_frame(size_t frame_index, std::span<int32_t> objec
 float FrameProcessor::process_frame(size_t frame_index, const FrameOutputs& outputs) {
   const NodeFrames& frames = state_->frames;
   const Position position = state_->get_position(frame_index);
-  const Rectangle area = get_frame_area(position, frames.scan.frame_shape);
+  const Rectangle area = frame_area_ = get_frame_area(position, frames.scan.frame_shape);
   FrameOperands operands{.pixels = frames.get_pixels(frame_index),
                          .pixel_type = frames.scan.pixel_type,
                          .object = state_->region.get_view<const float>(state_->object, area),
                          .probe = state_->probe.data(),
                          .object_quantization = state_->get_object_quantization(),
                          .probe_quantization = state_->get_probe_quantization(),
-                         .beam_rows = beam_rows_.data()};
+                         .beam_rows = beam_rows_.data(),
+                         .term_rows = term_rows_.data()};
   const Position fraction{position.row - area.row, position.column - area.column};
   const bool is_held_out = state_->is_held_out(frame_index);
   if (options_.computes_object_gradient && !is_held_out) operands.object_sums = outputs.object_sums;
   if (options_.computes_probe_gradient && !is_held_out) operands.probe_sums = outputs.probe_sums;
   if (options_.fits_exposures) operands.total_intensity = get_total_intensity(frame_index);
   operands.exposure = &exposure_;
-  float error = 0;
-  if (options_.refines_positions) {
-    Position term;
-    error = interpolating_kernel_->accumulate_gradients(fraction, operands, &term);
-    *outputs.next_correction = compute_next_correction(*state_, frame_index, term, options_.avoids_wrapping);
-  } else if (fraction == Position{}) {
-    error = kernel_->accumulate_gradients(operands);
-  } else if (options_.shifts_probe) {
+  is_interpolated_ = options_.refines_positions || (fraction != Position{} && !options_.shifts_probe);
+  if (!is_interpolated_ && fraction != Position{}) {
     operands.beam_rows = nullptr;
     operands.probe = probe_shifter_.shift_probe(fraction).data();
-    error = kernel_->accumulate_gradients(operands);
-  } else {
-    error = interpolating_kernel_->accumulate_gradients(fraction, operands);
   }
+  Position term;
+  const float error = is_interpolated_ ? interpolating_kernel_->accumulate_gradients(
+                                             fraction, operands, options_.refines_positions ? &term : nullptr)
+                                       : kernel_->accumulate_gradients(operands);
+  if (options_.refines_positions)
+    *outputs.next_correction = compute_next_correction(*state_, frame_index, term, options_.avoids_wrapping);
   return !state_->held_out_frame_count || is_held_out != options_.measures_fitted_frames ? error : 0;
+}
+
+Rectangle FrameProcessor::get_term_area() const {
+  const Rectangle area = is_interpolated_ ? interpolating_kernel_->get_term_area()
+                                          : enclose_term_rows(term_rows_, state_->frames.scan.frame_shape);
+  return {frame_area_.row + area.row, frame_area_.column + area.column, area.row_count, area.column_count};
 }
 
 float FrameProcessor::get_total_intensity(size_t frame_index) {

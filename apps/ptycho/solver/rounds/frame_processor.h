@@ -47,6 +47,8 @@ class FrameProcessor {
   const PassOptions& get_options() const { return options_; }
   /// Of the latest frame, as in FrameOperands.
   float get_exposure() const { return exposure_; }
+  /// Returns the object's pixels outside which the latest frame added nothing to `object_sums`.
+  Rectangle get_term_area() const;
 
  private:
   float get_total_intensity(size_t frame_index);
@@ -57,6 +59,10 @@ class FrameProcessor {
   ProbeShifter probe_shifter_;
   PassOptions options_;
   std::vector<BeamRow> beam_rows_;
+  // Of the latest frame.
+  Rectangle frame_area_;
+  bool is_interpolated_ = false;
+  std::vector<BlockRange> term_rows_;                    ///< Unless it is interpolated.
   std::vector<std::optional<float>> total_intensities_;  ///< Of the held frames that needed one.
   float exposure_ = 1;
 };

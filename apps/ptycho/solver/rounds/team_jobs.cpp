@@ -179,8 +179,8 @@ void TeamJobs::process_item(const FrameJob& job, size_t index) {
                                     state.get_probe_sums(job.pass.round).get_gradient());
   } else {
     const Accumulator& accumulator = accumulators_[local_rank_ - 1];
-    if (job.pass.options.computes_object_gradient) mark_changed(accumulator, frame_index);
     error = processor.process_frame(frame_index, accumulator.object_sums, accumulator.probe_sums);
+    if (job.pass.options.computes_object_gradient) mark_changed(accumulator, processor.get_term_area());
   }
   RankTotals& totals = totals_[local_rank_];
   totals.end_nanoseconds = count_nanoseconds(Clock::now().time_since_epoch());
@@ -306,9 +306,9 @@ std::span<bool> TeamJobs::get_changed_tiles(const Accumulator& accumulator, cons
       tiles.column_count);
 }
 
-void TeamJobs::mark_changed(const Accumulator& accumulator, size_t frame_index) const {
-  const Rectangle tiles =
-      get_state().region.tiling.get_touched_tiles(get_state().get_frame_reach(frame_index));
+void TeamJobs::mark_changed(const Accumulator& accumulator, const Rectangle& area) const {
+  if (area.is_empty()) return;
+  const Rectangle tiles = get_state().region.tiling.get_touched_tiles(area);
   for (int64_t row = 0; row < tiles.row_count; ++row) {
     std::ranges::fill(get_changed_tiles(accumulator, tiles, row), true);
   }

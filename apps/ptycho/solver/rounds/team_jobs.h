@@ -144,7 +144,7 @@ class TeamJobs {
   /// Returns the `changed_tiles` in row `row` of `tiles`.
   std::span<bool> get_changed_tiles(const Accumulator& accumulator, const Rectangle& tiles,
                                     int64_t row) const;
-  void mark_changed(const Accumulator& accumulator, size_t frame_index) const;
+  void mark_changed(const Accumulator& accumulator, const Rectangle& area) const;
   void merge_patch(const Accumulator& accumulator, const Rectangle& patch, std::span<int32_t> sums) const;
 
   Communicator* communicator_;
