@@ -86,7 +86,7 @@ struct NodeState {
   std::vector<std::span<int32_t>> object_sums;  ///< By slot.
   /// For the frames that only measure the node's speed. Empty without `has_shared_groups`.
   std::span<int32_t> discarded_terms;
-  std::span<int32_t> object_weights;   ///< In the real parts. Zero unless new weights are being summed.
+  std::span<int32_t> object_weights;   ///< Real. Zero unless new weights are being summed.
   std::span<float> object_step_sizes;  ///< Real, with rows of region.stride.
   std::span<float> patch_weights;      ///< The greatest weight in each of the region's patches.
 

@@ -25,6 +25,9 @@ LOCKSTEP_VECTOR_CLONES double estimate_curvature(const NodeState& state, const R
     for (size_t start = 0; start + 1 < width; start += kBlockSize) {
       const int32_t* illumination = &state.illumination[row * width + start];
       const size_t lane_count = std::min(kBlockSize, width - 1 - start);
+      int32_t illumination_bits = 0;
+      for (size_t lane = 0; lane < lane_count; ++lane) illumination_bits |= illumination[lane];
+      if (illumination_bits == 0) continue;
       for (const float* values : {object.get_real_row(row) + start, object.get_imaginary_row(row) + start}) {
 #pragma omp simd
         for (size_t lane = 0; lane < lane_count; ++lane) {

@@ -26,6 +26,14 @@ float compute_step_size(const StepGains& gains, float weight, const WeightScales
           kRegularization * std::max(scales.maximum_weight * scales.scale, 1.0f));
 }
 
+/// Returns row `row` of `area` in an array of weights, which are real. They fill the upper half of each tile
+/// of a complex array, so that the zeros of the other half pack to nothing.
+int32_t* get_weight_row(const ObjectRegion& region, std::span<int32_t> weights, const Rectangle& area,
+                        int64_t row) {
+  const int64_t tile_row = (area.row + row) & (region.tiling.get_tile_height() - 1);
+  return region.get_view(weights, area).get_real_row(row) - tile_row * region.stride;
+}
+
 /// Returns the weights of `object_prior` in row `row` of `patch`, or null without a prior.
 const float* get_prior_weights(const NodeState& state, const Rectangle& patch, int64_t row) {
   if (state.object_prior.weights.empty()) return nullptr;
@@ -70,9 +78,8 @@ LOCKSTEP_VECTOR_CLONES void accumulate_object_weights(const NodeState& state, We
     const auto row_shift = static_cast<int32_t>(kShiftUnit * (position.row - frame.row));
     const auto column_shift = static_cast<int32_t>(kShiftUnit * (position.column - frame.column));
     const Rectangle overlap = frame.intersect(area);
-    const PlanarView<int32_t> sums = state.region.get_view(weights, frame);
     for (int64_t row = overlap.row - frame.row; row < overlap.end_row() - frame.row; ++row) {
-      int32_t* __restrict row_sums = sums.get_real_row(row);
+      int32_t* __restrict row_sums = get_weight_row(state.region, weights, frame, row);
       const int32_t* terms = &illumination[row * shape.width];
       if (row_shift == 0 && column_shift == 0) {
         for (size_t column = 0; column < shape.width; ++column) row_sums[column] += terms[column];
@@ -98,7 +105,7 @@ LOCKSTEP_VECTOR_CLONES void measure_patch_weight(const NodeState& state, size_t 
   const Rectangle patch = state.region.patches[patch_index];
   float maximum = 0;
   for (int64_t row = 0; row < patch.row_count; ++row) {
-    const int32_t* weights = state.region.get_view(state.object_weights, patch).get_real_row(row);
+    const int32_t* weights = get_weight_row(state.region, state.object_weights, patch, row);
     if (const float* prior_weights = get_prior_weights(state, patch, row)) {
       for (int64_t column = 0; column < patch.column_count; ++column)
         maximum = std::max(maximum, static_cast<float>(weights[column]) + scale * prior_weights[column]);
@@ -112,7 +119,7 @@ LOCKSTEP_VECTOR_CLONES void measure_patch_weight(const NodeState& state, size_t 
 
 void convert_object_weights(const NodeState& state, const Rectangle& patch, const WeightScales& scales) {
   for (int64_t row = 0; row < patch.row_count; ++row) {
-    int32_t* __restrict weights = state.region.get_view(state.object_weights, patch).get_real_row(row);
+    int32_t* __restrict weights = get_weight_row(state.region, state.object_weights, patch, row);
     float* __restrict step_sizes = state.get_object_step_sizes(patch, row);
     const float* prior_weights = get_prior_weights(state, patch, row);
     for (int64_t column = 0; column < patch.column_count; ++column) {

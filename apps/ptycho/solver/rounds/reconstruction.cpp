@@ -189,7 +189,7 @@ Result<PassWork> Reconstruction::compute_gradients() {
       start_sum();
     }
   }
-  LOCKSTEP_RETURN_IF_ERROR(run_->sums.poll());
+  // A poll here would keep the other ranks idle. The next wait or the next round's frames have one.
   return work;
 }
 
