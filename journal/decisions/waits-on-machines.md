@@ -10,3 +10,7 @@ the first 25 rounds, and about 5 ms of a median round. They do not show which me
 
 Stalls hit single links that had been idle, and ordinary messages have a long tail. **In which layer is a stalled message, and which of seven changes shortens a round?** Each is switched at random every 20 rounds of one long scan,
 because two scans differ by more than the expected gains.
+
+## Third question
+
+**How much do detours and the cheaper merge gain, each by itself, and how many questions does a healthy link cause?** The same machines also time three modes, a killed rank and a stopped machine.
