@@ -101,6 +101,7 @@ TEST(LinkDetoursTest, StalledLinkDelaysOnlyItsFirstMessage) {
     links.send_message();
     links.run_for(50ms);
   }
+  links.run_for(LinkDetours::kAcknowledgementTimeout);
   ASSERT_EQ(links.arrival_times.size(), 10);
   EXPECT_EQ(links.arrival_times[0], TimePoint(LinkDetours::kAcknowledgementTimeout + 6ms));
   EXPECT_EQ(links.arrival_times[3], TimePoint(152ms));

@@ -377,6 +377,23 @@ TEST_P(FrameKernelTest, OmitsOnlyTermsThatRoundToZero) {
   }
 }
 
+TEST_P(FrameKernelTest, InterpolatesTheTermsOfANarrowBeamAnywhereInTheFrame) {
+  const int64_t height = shape_.height;
+  const int64_t width = shape_.width;
+  for (const Rectangle& beam : {Rectangle{height / 2, width / 2, 3, 3}, Rectangle{2, 0, 2, 3},
+                                Rectangle{height - 5, width - 20, 2, 3}, Rectangle{}}) {
+    FrameProblem problem = problem_;
+    for (int64_t index = 0; Complex & value : problem.probe.values) {
+      if (beam.intersect({index / width % height, index % width, 1, 1}).is_empty()) value = 0;
+      ++index;
+    }
+    const Position fraction{0.4, 0.7};
+    EXPECT_TRUE(run_kernel(kind_, problem, {.dark_intensity = 0, .fraction = fraction}) ==
+                run_kernel(kind_, problem, {.fraction = fraction}))
+        << "beam at " << beam.row << ", " << beam.column;
+  }
+}
+
 TEST_P(FrameKernelTest, FitsTheExposureOnlyOfAFrameThatResemblesTheModel) {
   EXPECT_TRUE(run_kernel(kind_, problem_, {.fits_exposure = true}) == run_kernel(kind_, problem_));
   for (Complex& value : problem_.object) value *= 40;

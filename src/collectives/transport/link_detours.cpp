@@ -5,8 +5,6 @@
 namespace lockstep::collectives {
 namespace {
 
-/// TCP delays the acknowledgement of fewer bytes for up to 40 ms.
-constexpr size_t kMinimumStalledSizeBytes = 4 * kKibibyte;
 /// Of the copies for one link. A longer backlog shows a slow link, and not a stalled one.
 constexpr size_t kMaximumRetainedSizeBytes = 2 * kMebibyte;
 /// After this time, the receiver or its link has failed.
@@ -62,7 +60,7 @@ bool LinkDetours::check_link(uint32_t rank, PendingLink& link, TimePoint now) {
   // Each question doubles the time until the next one.
   const bool is_late = age >= kAcknowledgementTimeout;
   link.deadline = oldest.send_time + (is_late ? 2 * age : kAcknowledgementTimeout);
-  if (is_late && link.size_bytes >= kMinimumStalledSizeBytes) {
+  if (is_late) {
     if (const std::optional<uint32_t> relay_rank = select_relay(rank, link.question_count++))
       send_message(*relay_rank, {Kind::kQuestion, topology_.rank, rank});
   }

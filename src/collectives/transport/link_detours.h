@@ -26,8 +26,8 @@ constexpr bool precedes(uint32_t number, uint32_t other_number) {
 /// The link still carries every message, so a detour may lose or delay anything. It performs no I/O.
 class LinkDetours {
  public:
-  /// Longer than the ordinary delays of a busy machine. A question costs four short messages.
-  static constexpr Duration kAcknowledgementTimeout = std::chrono::milliseconds(20);
+  /// Longer than TCP's delayed acknowledgement of 40 ms. A question costs four short messages.
+  static constexpr Duration kAcknowledgementTimeout = std::chrono::milliseconds(50);
 
   struct LinkStatus {
     bool is_connected = false;
