@@ -2,7 +2,7 @@
 
 #include <bit>
 
-#include "common/network_radix.h"
+#include "collectives/algorithms/network_radix.h"
 
 namespace lockstep::collectives {
 namespace {

@@ -95,7 +95,6 @@ void StorageNode::handle_command(const proto::StorageCommand& envelope) {
   }
   for (const wire::MergeParts& merge : command.merges()) start_merge(merge);
   for (const proto::BlockRef& block : command.index_reads()) send_index_content(block);
-  for (const proto::WorkerAddress& peer : command.expected_peers()) context_.peers.prepare_connection(peer);
 }
 
 void StorageNode::verify_omitted_replicas() {

@@ -156,7 +156,6 @@ void SimulatedTransfers::handle_command(const wire::WorkerStorageCommand& comman
   for (const wire::LookupResult& result : command.lookup_results()) {
     if (const auto entry = lookups_.extract(result.lookup_id())) entry.mapped().second(result);
   }
-  for (const proto::WorkerAddress& peer : command.expected_peers()) context_.peers.prepare_connection(peer);
 }
 
 void SimulatedTransfers::repeat_lookups() {

@@ -123,7 +123,6 @@ void GangStage::handle_placement(const GangPlacement& placement) {
 void GangStage::launch_attempt(const GangPlacement& placement) {
   LOCKSTEP_CHECK(!is_committed_ && !attempts_.has_active_attempt());
   record_start();
-  connection_preparer_.set_enabled(false);
   record_uncommitted_inputs();
   unsaved_work_start_time_ = context_.clock.get_active_time();
   stall_description_.clear();
@@ -455,7 +454,6 @@ void GangStage::stop_processes(const Status& cause) {
   answer_deferred_commit();
   stop_attempt_services();
   health_monitor_.set_reservation_testing(false);
-  connection_preparer_.set_enabled(false);
   retry_delay_.cancel();
   release_wait_.cancel();
 }

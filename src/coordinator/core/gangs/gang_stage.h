@@ -2,7 +2,6 @@
 #pragma once
 
 #include "coordinator/core/gangs/batch_feed.h"
-#include "coordinator/core/gangs/connection_preparer.h"
 #include "coordinator/core/gangs/gang_attempts.h"
 #include "coordinator/core/gangs/gang_health_monitor.h"
 #include "coordinator/core/gangs/gang_retry_policy.h"
@@ -109,7 +108,6 @@ class GangStage final : public StageController {
   GangRetryPolicy retry_policy_{context_, key_.job_id, spec_};
   GangHealthMonitor health_monitor_{context_, key_, spec_};
   GangSpares spares_{context_, owner_, key_, spec_};
-  ConnectionPreparer connection_preparer_{context_, key_, inputs_};
   ScheduledCall launch_timeout_{context_.clock};
   ScheduledCall retry_delay_{context_.clock};
   ScheduledCall release_wait_{context_.clock};  ///< Pending while a retry waits for the previous ranks' exit.

@@ -54,7 +54,6 @@ void GangStage::request_slots() {
       (spec_.reserves_slots() && !defers_reservation && !owner_.is_waiting_for_lost_data()) ||
       (can_start && (request.is_retry || spec_.defers_slots()));
   health_monitor_.set_reservation_testing(request.reserves_slots && !can_start);
-  connection_preparer_.set_enabled(request.reserves_slots && !can_start);
   if (request.is_ready || request.reserves_slots) {
     context_.scheduler.request_gang(key_, request);
   } else {

@@ -1,4 +1,4 @@
-// The shape of collectives between machines, which the ranks use and the coordinator prepares links for.
+// The shape of collectives between machines.
 #pragma once
 
 #include <cstdint>
