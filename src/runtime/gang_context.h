@@ -103,6 +103,7 @@ class GangContext final : public ProcessContext<Gang>,
   const proto::StartRank& command_;
   RuntimeCommunicator& communicator_;
   proto::Fence next_fence_;
+  std::map<size_t, uint64_t> known_batch_counts_;  ///< That have arrived, by input index.
   RankProfiler profiler_{channel(), communicator_};
   RetainableBuffers buffers_;
   mutable CheckpointedOutput checkpointed_output_;

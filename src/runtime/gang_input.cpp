@@ -50,6 +50,8 @@ Result<std::optional<InputBatch>> GangContext::wait_for_batch(size_t input_index
   request.mutable_wait_for_batch()->set_batch_index(batch_index);
   LOCKSTEP_ASSIGN_OR_RETURN(const WorkerChannel::Message reply, channel().call_worker(std::move(request)));
   if (!reply.content.reply().has_batch()) return std::nullopt;
+  uint64_t& known_count = known_batch_counts_[input_index];
+  known_count = std::max(known_count, batch_index + 1);
   return InputBatch{list_partition_sizes(reply.content.reply().batch())};
 }
 
@@ -59,7 +61,7 @@ Result<uint64_t> GangContext::get_available_batch_count(size_t input_index) {
   proto::ProcessMessage request;
   request.set_count_batches(input_index);
   LOCKSTEP_ASSIGN_OR_RETURN(const WorkerChannel::Message reply, channel().call_worker(std::move(request)));
-  return reply.content.reply().batch_count();
+  return known_batch_counts_[input_index] = reply.content.reply().batch_count();
 }
 
 std::unique_ptr<RecordReader> GangContext::open_batch(size_t input_index, uint64_t batch_index) {
@@ -132,7 +134,13 @@ std::unique_ptr<RecordReader> GangContext::read_partitions(proto::Read selection
                                                            std::span<const uint32_t> partition_indices) {
   if (partition_indices.empty()) return std::make_unique<InputReader>(channel(), std::nullopt);
   selection.mutable_keys()->Add(partition_indices.begin(), partition_indices.end());
-  return std::make_unique<InputReader>(channel(), std::move(selection));
+  const bool is_known_batch =
+      selection.has_batch_index() && selection.batch_index() < known_batch_counts_[selection.input_index()];
+  auto reader = std::make_unique<InputReader>(channel(), std::move(selection));
+  // The worker would hold back the read of a later batch, and a rank may wait for only one request.
+  if (const Status status = is_known_batch ? reader->prefetch_page() : Status(); !status.ok())
+    return std::make_unique<FailedReader>(status);
+  return reader;
 }
 
 }  // namespace lockstep

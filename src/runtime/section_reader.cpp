@@ -4,6 +4,17 @@
 
 namespace lockstep {
 
+SectionReader::~SectionReader() {
+  if (prefetch_id_) channel_.discard_reply(*prefetch_id_);
+}
+
+Status SectionReader::prefetch_page() {
+  proto::ProcessMessage request;
+  *request.mutable_read() = next_page_.value();
+  LOCKSTEP_ASSIGN_OR_RETURN(prefetch_id_, channel_.send_prefetch(std::move(request)));
+  return {};
+}
+
 Result<std::optional<SectionReader::Section>> SectionReader::read_next() {
   while (section_index_ == page_.sections_size()) {
     if (!next_page_) return std::nullopt;
@@ -24,7 +35,10 @@ Status SectionReader::fetch_page() {
   mapping_ = {};
   proto::ProcessMessage request;
   *request.mutable_read() = *next_page_;
-  LOCKSTEP_ASSIGN_OR_RETURN(WorkerChannel::Message reply, channel_.call_worker(std::move(request)));
+  const std::optional<uint64_t> prefetch_id = std::exchange(prefetch_id_, std::nullopt);
+  LOCKSTEP_ASSIGN_OR_RETURN(WorkerChannel::Message reply, prefetch_id
+                                                              ? channel_.wait_for_reply(*prefetch_id)
+                                                              : channel_.call_worker(std::move(request)));
   if (!reply.descriptors.empty()) {
     LOCKSTEP_ASSIGN_OR_RETURN(
         mapping_, MemoryMapping::map_file(reply.descriptors[0].get(), MemoryMapping::Access::kReadOnly));

@@ -17,7 +17,12 @@ class SectionReader {
   /// Reads the sections that `selection` names; without a selection, none.
   SectionReader(WorkerChannel& channel, std::optional<proto::Read> selection)
       : channel_(channel), next_page_(std::move(selection)) {}
+  SectionReader(const SectionReader&) = delete;
+  SectionReader& operator=(const SectionReader&) = delete;
+  ~SectionReader();
 
+  /// May precede the first read_next. Starts to fetch the first page, unless many such reads are pending.
+  Status prefetch_page();
   /// Returns the next section, which is valid until the next call, or nothing after the last.
   Result<std::optional<Section>> read_next();
 
@@ -26,6 +31,7 @@ class SectionReader {
 
   WorkerChannel& channel_;
   std::optional<proto::Read> next_page_;
+  std::optional<uint64_t> prefetch_id_;
   proto::Reply page_;
   int section_index_ = 0;
   MemoryMapping mapping_;
@@ -38,6 +44,7 @@ class InputReader final : public RecordReader {
   InputReader(WorkerChannel& channel, std::optional<proto::Read> selection)
       : sections_(channel, std::move(selection)) {}
 
+  Status prefetch_page() { return sections_.prefetch_page(); }
   Result<std::optional<ByteSpan>> read_next() override;
 
  private:

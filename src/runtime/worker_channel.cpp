@@ -46,7 +46,9 @@ Result<WorkerChannel::Message> WorkerChannel::wait_for_reply(uint64_t request_id
     }
     const uint64_t answered_request_id = message.content.reply().request_id();
     unclaimed_replies_.emplace(answered_request_id, std::move(message));
+    if (discarded_ids_.erase(answered_request_id) > 0) discard_reply(answered_request_id);
   }
+  prefetch_ids_.erase(request_id);
   if (storage_request_ids_.erase(request_id) > 0) storage_wait_ += Clock::now() - start_time;
   Message message = std::move(unclaimed_replies_.extract(request_id).mapped());
   LOCKSTEP_RETURN_IF_ERROR(to_status(message.content.reply().error()));
@@ -56,6 +58,23 @@ Result<WorkerChannel::Message> WorkerChannel::wait_for_reply(uint64_t request_id
 Result<WorkerChannel::Message> WorkerChannel::call_worker(proto::ProcessMessage request) {
   LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t request_id, send_request(std::move(request)));
   return wait_for_reply(request_id);
+}
+
+Result<std::optional<uint64_t>> WorkerChannel::send_prefetch(proto::ProcessMessage request) {
+  constexpr size_t kMaximumPrefetchCount = 15;
+  if (prefetch_ids_.size() == kMaximumPrefetchCount) return std::nullopt;
+  LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t request_id, send_request(std::move(request)));
+  prefetch_ids_.insert(request_id);
+  return request_id;
+}
+
+void WorkerChannel::discard_reply(uint64_t request_id) {
+  storage_request_ids_.erase(request_id);
+  if (unclaimed_replies_.erase(request_id) > 0) {
+    prefetch_ids_.erase(request_id);
+  } else {
+    discarded_ids_.insert(request_id);
+  }
 }
 
 Status PendingRequest::send_request(proto::ProcessMessage request, std::span<const int> descriptors) {

@@ -27,6 +27,10 @@ class WorkerChannel {
   /// Returns the Reply, or the error that it holds.
   Result<Message> wait_for_reply(uint64_t request_id);
   Result<Message> call_worker(proto::ProcessMessage request);
+  /// Like send_request, for a read whose Reply may be needed only much later. Returns nothing if so many are
+  /// pending that another read could exceed the worker's limit. wait_for_reply or discard_reply must follow.
+  Result<std::optional<uint64_t>> send_prefetch(proto::ProcessMessage request);
+  void discard_reply(uint64_t request_id);
   /// Returns the time spent in wait_for_reply for reads, writes and checkpoints.
   Duration get_storage_wait() const { return storage_wait_; }
 
@@ -35,6 +39,8 @@ class WorkerChannel {
   uint64_t last_request_id_ = 0;
   std::map<uint64_t, Message> unclaimed_replies_;
   std::set<uint64_t> storage_request_ids_;
+  std::set<uint64_t> prefetch_ids_;  ///< Of the prefetches whose Reply has not arrived or is unclaimed.
+  std::set<uint64_t> discarded_ids_;
   Duration storage_wait_{};
 };
 

@@ -4,6 +4,7 @@
 #include <random>
 #include <set>
 
+#include "ptycho/solver/input/share_layout.h"
 #include "ptycho/solver/screening/frame_inspector.h"
 #include "ptycho_solver/support/standalone_gang.h"
 #include "support/status_matchers.h"
@@ -153,6 +154,21 @@ TEST_F(ScanLoaderTest, MeasuresTheSameWithAndWithoutADigest) {
     };
     EXPECT_EQ(get_fields(inspector.inspect_frame(frame).value()), get_fields(expected)) << "frame " << index;
     EXPECT_EQ(expected.spikes.empty(), index == 1);
+  }
+}
+
+TEST(ShareLayoutTest, IsNotPlannedIfTheLargestFramesWouldExceedTheMemory) {
+  ScanPlan plan;
+  for (uint32_t index = 0; index < 100'000; ++index)
+    plan.positions.push_back({index / 300.0, 1.0 * (index % 300)});
+  for (const uint32_t side : {8, 2048}) {
+    plan.frame_shape = {side, side};
+    EXPECT_OK(run_thread_gang({2, 1}, [&](Communicator& communicator) -> Status {
+      LOCKSTEP_ASSIGN_OR_RETURN(const ShareLayout layout,
+                                plan_share_layout(communicator, plan, /*shares_frames=*/true));
+      EXPECT_EQ(layout.is_planned(), side == 8);
+      return communicator.barrier();
+    }));
   }
 }
 

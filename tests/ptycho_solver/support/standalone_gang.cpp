@@ -142,6 +142,8 @@ class StandaloneGang final : public Gang {
     return batch;
   }
 
+  Result<uint64_t> get_available_batch_count(size_t) override { return input_.batches.size(); }
+
   std::unique_ptr<RecordReader> open_batch_partitions(size_t, uint64_t batch_index,
                                                       std::span<const uint32_t> partition_indices) override {
     std::vector<ByteSpan> records;

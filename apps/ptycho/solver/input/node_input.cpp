@@ -1,6 +1,6 @@
 #include "ptycho/solver/input/node_input.h"
 
-#include <set>
+#include <deque>
 #include <unordered_set>
 
 #include "ptycho/solver/node_cores.h"
@@ -8,6 +8,10 @@
 
 namespace lockstep::ptycho {
 namespace {
+
+/// A read takes several wakeups of the rank, its worker and the holder, which a starved machine delays by
+/// tens of milliseconds each. One batch at a time, such a node fell seconds behind the scan.
+constexpr size_t kMaximumReaderCount = 15;
 
 /// The node's memory for its planned frames. It has room for the largest ones, but only the pages that are
 /// written are committed.
@@ -27,9 +31,7 @@ struct HeldArrays {
 /// Collective over the node. Sets the buffers of `input`.
 Result<HeldArrays> allocate_held_arrays(Communicator& communicator, const ShareLayout& layout,
                                         NodeInput& input) {
-  size_t frame_count = 0;
-  for (const WorkGroup& group : layout.groups)
-    frame_count += std::ranges::count(group.get_holders(), communicator.node_index()) * group.item_count;
+  const size_t frame_count = layout.count_held_frames(communicator.node_index());
   HeldArrays arrays;
   NodeArrayAllocator allocator;
   allocator.add_value(arrays.header);
@@ -51,21 +53,16 @@ class BatchCollector {
         held_(held),
         input_(input),
         node_index_(gang.communicator().node_index()),
-        accumulator_(layout.frame_shape, input.decoded.buffer.bytes(), input.thread_count) {
-    for (uint64_t index = 0; index < layout.frames.size(); ++index) {
-      if (layout.is_held(index, node_index_)) held_partitions_.insert(layout.frames[index].partition_index);
-    }
-  }
+        accumulator_(layout.frame_shape, input.decoded.buffer.bytes(), input.thread_count) {}
 
   Status read_batches() {
-    for (uint64_t batch_index = 0;; ++batch_index) {
-      LOCKSTEP_ASSIGN_OR_RETURN(const auto batch, gang_.wait_for_batch(kFrameInputIndex, batch_index));
-      if (!batch) break;
-      const std::vector<uint32_t> partition_indices = select_partitions(batch->partition_sizes);
-      if (partition_indices.empty()) continue;
+    for (;;) {
+      LOCKSTEP_RETURN_IF_ERROR(open_batches());
+      if (readers_.empty()) break;
       const TimelineSpan span(gang_.communicator(), "read_frames");
-      LOCKSTEP_RETURN_IF_ERROR(gang_.open_batch_partitions(kFrameInputIndex, batch_index, partition_indices)
-                                   ->visit_records([this](ByteSpan record) { return add_record(record); }));
+      LOCKSTEP_RETURN_IF_ERROR(
+          readers_.front()->visit_records([this](ByteSpan record) { return add_record(record); }));
+      readers_.pop_front();
     }
     const TimelineSpan span(gang_.communicator(), "accumulate_frames");
     input_.rank_input = own_.take_input();
@@ -76,16 +73,43 @@ class BatchCollector {
   }
 
  private:
-  std::vector<uint32_t> select_partitions(std::span<const PartitionSize> sizes) const {
-    const auto is_selected = [&](uint32_t index) {
-      if (!layout_.is_planned()) return index % gang_.communicator().node_count() == node_index_;
-      return index + 1 == sizes.size() ? node_index_ == 0 : held_partitions_.contains(index);
-    };
-    std::vector<uint32_t> indices;
-    for (uint32_t index = 0; index < sizes.size(); ++index) {
-      if (sizes[index].record_count > 0 && is_selected(index)) indices.push_back(index);
+  /// Leaves `readers_` empty only at the end of the input. It waits for a batch only if there is nothing to
+  /// read.
+  Status open_batches() {
+    while (readers_.empty() && next_batch_index_ >= available_count_) {
+      LOCKSTEP_ASSIGN_OR_RETURN(const auto batch, gang_.wait_for_batch(kFrameInputIndex, next_batch_index_));
+      if (!batch) return {};
+      if (next_batch_index_ == 0) select_partitions(batch->partition_sizes.size());
+      const auto has_records = [&](uint32_t index) { return batch->partition_sizes[index].record_count > 0; };
+      if (std::ranges::any_of(partition_indices_, has_records)) {
+        open_batch();
+      } else {
+        ++next_batch_index_;
+      }
     }
-    return indices;
+    if (next_batch_index_ >= available_count_) {
+      LOCKSTEP_ASSIGN_OR_RETURN(available_count_, gang_.get_available_batch_count(kFrameInputIndex));
+    }
+    while (next_batch_index_ < available_count_ && readers_.size() < kMaximumReaderCount) open_batch();
+    return {};
+  }
+
+  void open_batch() {
+    readers_.push_back(
+        gang_.open_batch_partitions(kFrameInputIndex, next_batch_index_++, partition_indices_));
+  }
+
+  void select_partitions(uint32_t partition_count) {
+    std::vector<bool> is_selected(partition_count);
+    for (uint64_t index = 0; index < layout_.frames.size(); ++index) {
+      if (layout_.is_held(index, node_index_)) is_selected.at(layout_.frames[index].partition_index) = true;
+    }
+    is_selected.back() = node_index_ == 0;
+    for (uint32_t index = 0; index < partition_count; ++index) {
+      if (layout_.is_planned() ? is_selected[index]
+                               : index % gang_.communicator().node_count() == node_index_)
+        partition_indices_.push_back(index);
+    }
   }
 
   Status check_frame(const InputRecord& frame) const {
@@ -131,7 +155,10 @@ class BatchCollector {
   const HeldArrays& held_;
   NodeInput& input_;
   const uint32_t node_index_;
-  std::set<uint32_t> held_partitions_;
+  std::vector<uint32_t> partition_indices_;
+  uint64_t next_batch_index_ = 0;
+  uint64_t available_count_ = 0;
+  std::deque<std::unique_ptr<RecordReader>> readers_;
   std::unordered_set<uint64_t> borrowed_indices_;
   RankInputBuilder own_;
   FrameAccumulator accumulator_;  ///< Refers to `own_`.

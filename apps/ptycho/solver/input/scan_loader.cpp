@@ -38,8 +38,9 @@ Status write_screening_records(Gang& gang, const RankInput& input, ExcludedPixel
 
 Result<NodeShare> exchange_share(Communicator& communicator, std::vector<OwnedInputRecord> frames,
                                  const ScanSummary& scan, bool shares_frames) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const NodeCapacity capacity,
-                            measure_capacity(communicator, scan.frame_shape, scan.pixel_type));
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const NodeCapacity capacity,
+      measure_capacity(communicator, scan.frame_shape.pixel_count() * get_pixel_size_bytes(scan.pixel_type)));
   return exchange_frames(communicator, std::move(frames),
                          {CellGrid(scan.origin, scan.position_extent), scan.frame_shape,
                           select_holder_count(communicator, shares_frames), capacity});

@@ -19,11 +19,27 @@ struct PlanHeader {
   uint64_t is_probe_deferred = 0;
 };
 
+/// What read_node_input reserves for a frame, whose pixel type and compressed size are not known yet.
+size_t get_reserved_size_bytes(FrameShape shape) {
+  return shape.pixel_count() * sizeof(float) + get_maximum_record_size_bytes(shape);
+}
+
+/// Collective. Node buffers count against the machine's memory even where they are never written.
+Result<bool> can_reserve_frames(Communicator& communicator, const ShareLayout& layout) {
+  const size_t size_bytes =
+      layout.count_held_frames(communicator.node_index()) * get_reserved_size_bytes(layout.frame_shape);
+  // The rest is for the arrays of the rounds.
+  const Status status = communicator.allocate_node_buffer(size_bytes + size_bytes / 2).status();
+  if (status.code() != ErrorCode::kResourceExhausted) LOCKSTEP_RETURN_IF_ERROR(status);
+  uint32_t failure_count = status.ok() ? 0 : 1;
+  LOCKSTEP_RETURN_IF_ERROR(communicator.allreduce(std::span(&failure_count, 1)));
+  return failure_count == 0;
+}
+
 /// Collective. Returns the capacity of each node.
 Result<std::vector<NodeCapacity>> gather_capacities(Communicator& communicator, FrameShape shape) {
-  // The pixel type is not known yet, so the wider one sets the bound.
   LOCKSTEP_ASSIGN_OR_RETURN(const NodeCapacity capacity,
-                            measure_capacity(communicator, shape, PixelType::kFloat32));
+                            measure_capacity(communicator, get_reserved_size_bytes(shape)));
   LOCKSTEP_ASSIGN_OR_RETURN(const SharedBuffer buffer,
                             communicator.allocate_node_buffer(communicator.node_count() * sizeof(capacity)));
   const std::span<NodeCapacity> capacities = buffer.as_span<NodeCapacity>();
@@ -62,19 +78,26 @@ uint32_t assign_planned_frames(const ScanPlan& plan, std::span<const NodeCapacit
 
 }  // namespace
 
+size_t ShareLayout::count_held_frames(uint32_t node_index) const {
+  size_t count = 0;
+  for (const WorkGroup& group : groups)
+    count += std::ranges::count(group.get_holders(), node_index) * group.item_count;
+  return count;
+}
+
 uint32_t select_holder_count(const Communicator& communicator, bool shares_frames) {
   // On one host, the nodes' times show only the order of their scheduling.
   return shares_frames && !is_single_host(communicator) ? kMaximumHolderCount : 1;
 }
 
-Result<NodeCapacity> measure_capacity(Communicator& communicator, FrameShape shape, PixelType pixel_type) {
+Result<NodeCapacity> measure_capacity(Communicator& communicator, size_t frame_size_bytes) {
   NodeCapacity capacity;
   LOCKSTEP_ASSIGN_OR_RETURN(capacity.core_share, compute_core_share(communicator));
   if (is_single_host(communicator) || communicator.local_rank() != 0) return capacity;
   LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t available_bytes, read_available_memory_size());
   const double frame_count = kMaximumMemoryFraction * static_cast<double>(available_bytes) *
                              communicator.local_rank_count() / communicator.host_rank_count() /
-                             static_cast<double>(shape.pixel_count() * get_pixel_size_bytes(pixel_type));
+                             static_cast<double>(frame_size_bytes);
   capacity.maximum_frame_count = static_cast<uint32_t>(std::min<double>(frame_count, UINT32_MAX));
   return capacity;
 }
@@ -103,7 +126,8 @@ Result<ShareLayout> plan_share_layout(Communicator& communicator, const ScanPlan
   // The other nodes' values are zero, so this sum is a broadcast.
   LOCKSTEP_RETURN_IF_ERROR(communicator.start_node_allreduce(layout.buffer.as_span<uint32_t>()).wait());
   layout.groups = layout.groups.first(*group_count);
-  return layout;
+  LOCKSTEP_ASSIGN_OR_RETURN(const bool can_reserve, can_reserve_frames(communicator, layout));
+  return can_reserve ? layout : ShareLayout{layout.frame_shape, layout.is_probe_deferred};
 }
 
 }  // namespace lockstep::ptycho

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "lockstep/collectives.h"
-#include "ptycho/formats/pixel_type.h"
 #include "ptycho/records/scan_plan.h"
 #include "ptycho/solver/input/frame_holders.h"
 
@@ -21,7 +20,8 @@ struct PlannedFrame {
 struct ShareLayout {
   FrameShape frame_shape;
   bool is_probe_deferred = false;
-  /// The holders if every planned frame were used. Empty if the plan has no positions.
+  /// The holders if every planned frame were used. Empty if the plan has no positions, or if a node lacks the
+  /// address space for the largest frames.
   std::span<WorkGroup> groups;
   std::span<PlannedFrame> frames;  ///< By frame index.
   SharedBuffer buffer;
@@ -29,6 +29,7 @@ struct ShareLayout {
   bool is_held(uint64_t frame_index, uint32_t node_index) const {
     return std::ranges::count(get_holders(frame_index), node_index) > 0;
   }
+  size_t count_held_frames(uint32_t node_index) const;
   bool is_planned() const { return !groups.empty(); }
   /// Returns nothing for a frame that is not planned.
   std::span<const uint32_t> get_holders(uint64_t frame_index) const {
@@ -45,6 +46,6 @@ Result<ShareLayout> plan_share_layout(Communicator& communicator, const ScanPlan
 uint32_t select_holder_count(const Communicator& communicator, bool shares_frames);
 
 /// Collective over the node. The result is valid on its first rank.
-Result<NodeCapacity> measure_capacity(Communicator& communicator, FrameShape shape, PixelType pixel_type);
+Result<NodeCapacity> measure_capacity(Communicator& communicator, size_t frame_size_bytes);
 
 }  // namespace lockstep::ptycho
