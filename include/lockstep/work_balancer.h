@@ -28,12 +28,16 @@ struct SpeedReport {
   float link_seconds = 0;      ///< The longest SumExchange::take_link_delay.
 };
 
+/// Stands for the missing report of a follower from which no other node needs anything.
+inline constexpr SpeedReport kDetachableReport{.item_seconds = 0, .overhead_seconds = -1};
+
 /// Selects each node's role and items so that all nodes finish a round together. It performs no I/O, and is
 /// deterministic: nodes that apply the same reports have the same assignment.
 class WorkBalancer {
  public:
-  /// Every node starts as a relay with its home groups. A follower other than node 0 is detached once more
-  /// than `maximum_missed_report_count` of its reports in a row are missing, unless its items need it.
+  /// Every node starts as a relay with its home groups. A follower is detached once more than
+  /// `maximum_missed_report_count` of its reports in a row are missing and the latest is kDetachableReport,
+  /// unless its items need it.
   ///
   /// The `joining_nodes` cannot compute yet. They are followers until their first report, and each of their
   /// groups needs another holder.
@@ -65,6 +69,7 @@ class WorkBalancer {
     double latest_item_seconds = 0;
     double minimum_item_seconds = 0;   ///< Limits how fast a slow node's estimate recovers.
     uint32_t missed_report_count = 0;  ///< In a row, as a follower.
+    bool is_detachable = false;
     bool is_joining = false;
 
     double get_expected_item_seconds() const;

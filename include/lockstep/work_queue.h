@@ -32,8 +32,14 @@ struct WorkOptions {
   /// Whether a round starts without the sums of the previous one. A node may then be later before it hands
   /// off items.
   bool has_delayed_sums = true;
-  /// See WorkBalancer. A follower's report is missing while it lags by two reports or more.
+  /// See WorkBalancer. By default no node is detached.
   uint32_t maximum_missed_report_count = UINT32_MAX;
+  /// A follower's report is missing while it lags by two reports or, if nodes are detached, by more rounds
+  /// than this.
+  uint32_t maximum_lag_round_count = UINT32_MAX;
+  /// The others need nothing more from a follower that has started the round this many after its last one
+  /// with terms. It is not detached earlier.
+  uint32_t pending_round_count = 1;
   std::vector<uint32_t> joining_nodes;  ///< See WorkBalancer.
 };
 
@@ -108,6 +114,8 @@ class WorkQueue {
     double item_seconds = 0;
     SpeedReport follower_report;
     uint64_t follower_report_number = 0;
+    uint64_t follower_round = 0;    ///< The latest that it has started as a follower.
+    uint64_t detachable_round = 0;  ///< From this `follower_round`, it may be detached.
   };
   struct RoundValues {
     size_t item_count = 0;  ///< Including this node's.
@@ -129,6 +137,7 @@ class WorkQueue {
   };
 
   void list_assigned_items();
+  bool detaches_nodes() const { return options_.maximum_missed_report_count != UINT32_MAX; }
   void announce_progress(TimePoint now);
   /// Returns when `peer` finishes the current round's items, unless it cannot take any.
   std::optional<TimePoint> estimate_finish_time(uint32_t node_index, const Peer& peer, TimePoint now) const;
@@ -139,6 +148,7 @@ class WorkQueue {
 
   WorkBalancer balancer_;
   uint32_t node_index_;
+  WorkOptions options_;
   Thresholds thresholds_;
   bool has_shared_groups_ = false;
   std::vector<uint32_t> first_item_ids_;  ///< Of each group.

@@ -38,7 +38,8 @@ std::vector<WorkGroup> make_torus_groups() {
 /// Applies the reports of nodes with these relative item times, and returns each node's time for a round.
 std::vector<double> balance_nodes(WorkBalancer& balancer, std::span<const double> costs, int report_count) {
   std::vector<SpeedReport> reports;
-  for (const double cost : costs) reports.push_back({static_cast<float>(cost), 0});
+  for (const double cost : costs)
+    reports.push_back(cost == 0 ? kDetachableReport : SpeedReport{static_cast<float>(cost), 0});
   for (int index = 0; index < report_count; ++index) balancer.apply_reports(reports);
   std::vector<double> times(costs.size());
   for (size_t index = 0; const WorkGroup& group : balancer.get_groups()) {
@@ -155,12 +156,13 @@ TEST(WorkBalancerTest, TakesAllWorkFromANodeWithASlowLinkUntilItRecovers) {
   EXPECT_EQ(balancer.get_roles()[14], NodeRole::kRelay);
 }
 
-TEST(WorkBalancerTest, DetachesOnlyAFollowerThatLagsAndIsNotNodeZero) {
+TEST(WorkBalancerTest, DetachesOnlyAFollowerThatLagsAndIsDetachable) {
   WorkBalancer balancer(make_torus_groups(), kNodeCount, /*maximum_missed_report_count=*/3);
   std::vector<double> costs(kNodeCount, 1);
   costs[0] = costs[14] = costs[17] = 10;
   balance_nodes(balancer, costs, 1);
-  costs[0] = costs[14] = costs[27] = 0;
+  costs[14] = costs[27] = 0;
+  costs[0] = NAN;
   balance_nodes(balancer, costs, 3);
   EXPECT_EQ(balancer.get_roles()[14], NodeRole::kFollower);
   balance_nodes(balancer, costs, 1);
@@ -324,6 +326,72 @@ class QueueSimulation {
   std::vector<std::vector<SpeedReport>> reports_;
   std::map<uint64_t, std::vector<SpeedReport>> applied_reports_;
 };
+
+/// Two nodes hold all items. Node 1 reports that it is slow in round 0, which makes it a follower from
+/// round 1.
+class DetachmentTest : public testing::Test {
+ protected:
+  static constexpr std::array<WorkGroup, 2> kGroups{{{9, 2, {0, 1}}, {1, 2, {1, 0}}}};
+  static constexpr std::array<uint32_t, 10> kItemIds{0, 1, 2, 3, 4, 5, 6, 7, 8, 9};
+
+  void create_queues(const WorkOptions& options) {
+    for (uint32_t node = 0; node < 2; ++node) {
+      WorkQueue& queue = queues_.emplace_back(kGroups, 2, node, kItemIds, options);
+      queue.start_round(0, {});
+      queue.apply_reports(std::array<SpeedReport, 2>{{{1, 0}, {1000, 0}}});
+    }
+  }
+
+  void run_follower_round() {
+    queues_[1].start_round(++rounds_[1], {});
+    queues_[1].record_items(1, 1000s);
+    std::array<SpeedReport, 2> reports{};
+    if (rounds_[1] % report_interval_ == 0) queues_[1].write_reports(queues_[1].get_roles(), reports);
+    for (NodeMessage& message : queues_[1].take_messages())
+      ASSERT_TRUE(queues_[0].handle_message({1, std::move(message.bytes)}, {}).ok());
+  }
+
+  /// Returns the follower's role after a round of node 0.
+  NodeRole run_relay_round() {
+    queues_[0].start_round(++rounds_[0], {});
+    if (rounds_[0] % report_interval_ == 0) {
+      std::array<SpeedReport, 2> reports{};
+      queues_[0].write_reports(queues_[0].get_roles(), reports);
+      queues_[0].apply_reports(reports);
+    }
+    return queues_[0].get_roles()[1];
+  }
+
+  std::vector<WorkQueue> queues_;
+  std::array<uint64_t, 2> rounds_{};
+  uint64_t report_interval_ = 1;
+};
+
+TEST_F(DetachmentTest, WaitsUntilTheFollowerHasPassedItsPendingRounds) {
+  create_queues({.maximum_missed_report_count = 2, .pending_round_count = 3});
+  for (int follower_round = 0; follower_round < 3; ++follower_round) {
+    for (int round = 0; round < 10; ++round) ASSERT_EQ(run_relay_round(), NodeRole::kFollower);
+    run_follower_round();
+  }
+  EXPECT_EQ(run_relay_round(), NodeRole::kDetached);
+}
+
+TEST_F(DetachmentTest, DetachesAFollowerThatLagsByLessThanTwoReportsButTooManyRounds) {
+  create_queues({.maximum_missed_report_count = 2, .maximum_lag_round_count = 2});
+  report_interval_ = 4;
+  const auto run_rounds = [&] {
+    for (int round = 0; round < 40; ++round) {
+      run_follower_round();
+      run_relay_round();
+    }
+    return queues_[0].get_roles()[1];
+  };
+  run_relay_round();
+  run_relay_round();
+  EXPECT_EQ(run_rounds(), NodeRole::kFollower);
+  run_relay_round();
+  EXPECT_EQ(run_rounds(), NodeRole::kDetached);
+}
 
 TEST(WorkQueueTest, ComputesEachItemOnceWithRandomSpeedsAndMessageDelays) {
   size_t earlier_round_batch_count = 0;

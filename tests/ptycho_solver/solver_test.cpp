@@ -338,12 +338,14 @@ TEST_P(ShareHistoryTest, GivesTheSameBitsAndCompleteCheckpointsWithoutANodeThatC
   stage_.on_progress_reported = [&](const Progress& progress) {
     detached_node_count = progress.metrics.at("detached_node_count");
   };
+  // Node 0 writes the summary, so it needs the final state from another node.
+  const uint32_t slow_node = GetParam().name == "Dense" || GetParam().name == "LongDelays" ? 3 : 0;
   for (Duration delay = 25ms; detached_node_count == 0; delay *= 2) {
     ASSERT_LT(delay, 500ms);
     stage_.on_work_reported = [&](uint32_t node, double, Duration) {
-      if (node == 3) std::this_thread::sleep_for(delay);
+      if (node == slow_node) std::this_thread::sleep_for(delay);
     };
-    ASSERT_TRUE(are_identical(run_gang({1, 1, 1, 2, 1, 1}, parameters).value(), expected));
+    ASSERT_TRUE(are_identical(run_gang({2, 1, 1, 2, 1, 1}, parameters).value(), expected));
   }
   stage_.on_work_reported = nullptr;
   parameters.checkpoint_interval = 0;

@@ -115,6 +115,7 @@ void WorkBalancer::update_estimates(std::span<const SpeedReport> reports) {
     const bool is_missing = !std::isnormal(report.item_seconds) || report.item_seconds < 0;
     node.missed_report_count =
         is_missing && roles_[index] == NodeRole::kFollower ? node.missed_report_count + 1 : 0;
+    node.is_detachable = report.overhead_seconds == kDetachableReport.overhead_seconds;
     if (is_missing) continue;
     node.is_joining = false;
     const double overhead_seconds = std::isfinite(report.overhead_seconds) ? report.overhead_seconds : 0;
@@ -167,7 +168,8 @@ std::vector<double> WorkBalancer::compute_slowness(double typical_seconds) const
 void WorkBalancer::select_roles(double typical_seconds) {
   const std::vector<double> slowness = compute_slowness(typical_seconds);
   const auto select_idle_role = [this](uint32_t index) {
-    const bool lags = index > 0 && nodes_[index].missed_report_count > maximum_missed_report_count_;
+    const bool lags =
+        nodes_[index].is_detachable && nodes_[index].missed_report_count > maximum_missed_report_count_;
     return lags ? NodeRole::kDetached : NodeRole::kFollower;
   };
   std::vector<std::pair<double, uint32_t>> slow_nodes;

@@ -15,7 +15,7 @@ constexpr Duration kMinimumTimeDifference = std::chrono::milliseconds(1);
 constexpr double kRecentSampleWeight = 0.5;
 
 /// docs/formats/collectives.md describes the messages.
-enum class MessageKind : uint32_t { kProgress, kHandoff, kReport, kValues };
+enum class MessageKind : uint32_t { kProgress, kHandoff, kReport, kValues, kFollowerRound };
 
 /// Item IDs follow it, and then any other payload.
 struct MessageHeader {
@@ -62,6 +62,7 @@ WorkQueue::WorkQueue(std::span<const WorkGroup> groups, uint32_t node_count, uin
                      std::span<const uint32_t> item_ids, const WorkOptions& options)
     : balancer_(groups, node_count, options.maximum_missed_report_count, options.joining_nodes),
       node_index_(node_index),
+      options_(options),
       thresholds_(options.has_delayed_sums ? Thresholds{0.4, 0.3, 0.15} : Thresholds{0.25, 0.15, 0.08}) {
   uint32_t item_count = 0;
   size_t held_count = 0;
@@ -107,6 +108,13 @@ std::vector<uint32_t> WorkQueue::start_round(uint64_t round, TimePoint now) {
                    to_seconds(previous.item_duration) / static_cast<double>(previous.item_count));
   }
   update_average(recent_overhead_seconds_, to_seconds(previous.overhead));
+
+  for (auto& [node_index, peer] : peers_) {
+    if (!adds_terms(get_roles()[node_index])) continue;
+    peer.detachable_round = round + options_.pending_round_count;
+    if (detaches_nodes() && get_roles()[node_index_] == NodeRole::kFollower)
+      messages_.push_back(make_message(node_index, MessageKind::kFollowerRound, round, {}, {}));
+  }
 
   std::vector<uint32_t> item_indices = assigned_items_;
   if (auto received = received_items_.extract(round)) {
@@ -312,10 +320,14 @@ void WorkQueue::write_reports(std::span<const NodeRole> roles, std::span<SpeedRe
   }
   reports[node_index_] = report;
   for (auto& [node_index, peer] : peers_) {
+    if (roles[node_index] != NodeRole::kFollower || find_reporter(node_index, roles) != node_index_) continue;
     // A follower that lags stays without a report, and thus without work.
-    if (roles[node_index] == NodeRole::kFollower && peer.follower_report_number + 1 >= report_number_ &&
-        find_reporter(node_index, roles) == node_index_)
-      reports[node_index] = std::exchange(peer.follower_report, {});
+    const bool lags =
+        peer.follower_report_number + 1 < report_number_ ||
+        (detaches_nodes() && peer.follower_round + options_.maximum_lag_round_count < round_.value_or(0));
+    if (!lags) reports[node_index] = std::exchange(peer.follower_report, {});
+    if (reports[node_index].item_seconds == 0 && peer.follower_round >= peer.detachable_round)
+      reports[node_index] = kDetachableReport;
   }
 }
 
@@ -373,7 +385,7 @@ Status WorkQueue::handle_message(const NodeMessage& message, TimePoint now) {
   MessageHeader header;
   LOCKSTEP_RETURN_IF_ERROR(read_object(bytes, header));
   const size_t id_size_bytes = header.item_count * sizeof(uint32_t);
-  if (!peers_.contains(message.node_index) || header.kind > MessageKind::kValues ||
+  if (!peers_.contains(message.node_index) || header.kind > MessageKind::kFollowerRound ||
       id_size_bytes > bytes.size()) {
     return make_error(ErrorCode::kInvalidArgument, "node {} sent node {} an invalid WorkQueue message",
                       message.node_index, node_index_);
@@ -401,6 +413,9 @@ Status WorkQueue::handle_message(const NodeMessage& message, TimePoint now) {
     case MessageKind::kReport:
       peer.follower_report_number = header.round;
       return read_object(bytes, peer.follower_report);
+    case MessageKind::kFollowerRound:
+      peer.follower_round = header.round;
+      return {};
     case MessageKind::kValues:
       RoundValues& values = values_[header.round];
       values.item_count += item_indices.size();

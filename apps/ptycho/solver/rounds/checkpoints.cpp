@@ -5,10 +5,6 @@
 namespace lockstep::ptycho {
 namespace {
 
-/// A slow commit stops the rounds only after this many checkpoint intervals.
-constexpr uint32_t kPendingCheckpointCount = 4;
-/// The rounds that the sum of the errors overlaps, after those of the object's delay.
-constexpr uint32_t kErrorSumDelay = 2;
 /// In values of 32 bits. The array of a ReplicatedSnapshot is one tile wide.
 constexpr int64_t kSnapshotTileSide = 128;
 
@@ -134,17 +130,15 @@ Status CheckpointSaver::save_checkpoint() {
   save_round_.reset();
   CheckpointState checkpoint{.shared_state = to_bytes(shared_state_),
                              .arrays = {array_.describe_patches(std::exchange(patches_, {})),
-                                        replicated_.describe_array(/*is_stored=*/gang_->rank() == 0)},
-                             .maximum_pending_count = kPendingCheckpointCount};
+                                        replicated_.describe_array(std::exchange(stores_replicated_, false))},
+                             .maximum_pending_count = kMaximumPendingCheckpointCount};
   if (corrections_) checkpoint.arrays.push_back(corrections_->take_array());
   return gang_->save_checkpoint(state_->model.discarded_round_count + checkpoint_round_, checkpoint);
 }
 
 Status CheckpointSaver::save_remaining_checkpoints() {
-  // A node that stores patches has copied their pending sums before it can be detached.
-  LOCKSTEP_CHECK(!save_round_ || patches_.empty() ||
-                 reconstruction_->get_round() >=
-                     std::min(checkpoint_round_ + state_->rule.object_delay, *save_round_));
+  // WorkOptions::pending_round_count lets a node finish its copy before it is detached.
+  LOCKSTEP_CHECK(!save_round_ || !stores_state_ || reconstruction_->get_round() >= *save_round_);
   if (save_round_) LOCKSTEP_RETURN_IF_ERROR(save_checkpoint());
   const uint64_t interval = state_->parameters.checkpoint_interval;
   if (interval == 0) return {};
@@ -164,8 +158,7 @@ Status CheckpointSaver::advance_checkpoints() {
   if (interval == 0 || round % interval != 0 || round == checkpoint_round_ || round == rule.round_count)
     return {};
   checkpoint_round_ = round;
-  save_round_ = round + std::min({std::max(rule.object_delay + kErrorSumDelay, rule.probe_delay), interval,
-                                  rule.round_count - round});
+  save_round_ = round + std::min({rule.get_checkpoint_delay(), interval, rule.round_count - round});
   reconstruction_->start_error_sum();
   copy_state();
   return {};
@@ -176,7 +169,11 @@ void CheckpointSaver::copy_state() {
   for (const Rectangle& patch : patches_)
     array_.copy_object(CopyDirection::kSave, patch, reconstruction_->get_object());
   if (corrections_) corrections_->copy_corrections(reconstruction_->get_roles());
-  if (gang_->rank() == 0)
+  const std::span<const NodeRole> roles = reconstruction_->get_roles();
+  const uint32_t node_index = gang_->communicator().node_index();
+  stores_state_ = adds_terms(roles[node_index]);
+  stores_replicated_ = std::ranges::min_element(roles) - roles.begin() == node_index;
+  if (stores_replicated_)
     std::ranges::copy(state_->replicated_buffer.bytes(), replicated_.replicated_state.begin());
 }
 
@@ -196,13 +193,13 @@ Status CheckpointSaver::copy_pending_sums() {
   }
   for (uint32_t pending = get_first_pending_round(round, rule.probe_delay); is_due(pending, rule.probe_delay);
        ++pending) {
-    if (!rule.is_probe_round(pending) || gang_->rank() != 0) continue;
+    if (!rule.is_probe_round(pending) || !stores_replicated_) continue;
     LOCKSTEP_RETURN_IF_ERROR(reconstruction_->wait_for_probe_sums(pending));
     state_->get_probe_sums(pending).copy_sums(replicated_.probe_sums[rule.get_probe_slot(pending)]);
   }
   if (!is_last_round) return {};
   LOCKSTEP_RETURN_IF_ERROR(reconstruction_->wait_for_error_sums(checkpoint_round_));
-  if (gang_->rank() == 0)
+  if (stores_replicated_)
     std::ranges::copy(state_->error_sums.first(checkpoint_round_), replicated_.errors.begin());
   return {};
 }

@@ -54,6 +54,8 @@ class CheckpointSaver {
   std::optional<CheckpointCorrections> corrections_;
   uint32_t checkpoint_round_;       ///< Of the latest checkpoint that was copied or restored.
   std::vector<Rectangle> patches_;  ///< What this node stores of that checkpoint.
+  bool stores_state_ = false;       ///< Whether it may store any part of that checkpoint.
+  bool stores_replicated_ = false;  ///< The first relay does.
   /// The checkpoint of `checkpoint_round_` is saved at the start of this round. Empty if none is in progress.
   std::optional<uint32_t> save_round_;
 };

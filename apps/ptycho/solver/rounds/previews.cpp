@@ -75,7 +75,7 @@ Status PreviewPublisher::publish_pending_previews() {
   if (!pending_round_) return {};
   LOCKSTEP_RETURN_IF_ERROR(
       reconstruction_->wait_for_preview_sum(*std::exchange(pending_round_, std::nullopt)));
-  return gang_->rank() == 0 ? publish_images() : Status();
+  return reconstruction_->is_first_attached_node() ? publish_images() : Status();
 }
 
 void PreviewPublisher::sample_stored_patches() {

@@ -251,7 +251,8 @@ Status Reconstruction::apply_gradients() {
   update_replicated_state();
   finish_update(update);
   ++round_;
-  if (std::isnormal(scalars_.peak_intensity)) return handle_role_changes(std::move(old_roles));
+  handle_role_changes(std::move(old_roles));
+  if (std::isnormal(scalars_.peak_intensity)) return {};
   return make_error(ErrorCode::kInvalidArgument,
                     "the solver diverged: the probe's peak intensity is {} in round {}",
                     scalars_.peak_intensity, round_);
@@ -303,27 +304,17 @@ void Reconstruction::apply_probe_sums(uint32_t round) {
   analyze_probe(*state_, round_ + 1);
 }
 
-Status Reconstruction::handle_role_changes(NodeRoles old_roles) {
+void Reconstruction::handle_role_changes(NodeRoles old_roles) {
   const std::span<const NodeRole> roles = get_roles();
   bool has_new_follower = false;
-  bool has_new_detached_node = false;
   for (size_t node = 0; node < roles.size(); ++node) {
-    if (roles[node] == NodeRole::kDetached && old_roles[node] != NodeRole::kDetached) {
-      // As a follower, it has had a round to copy its part of a checkpoint.
-      LOCKSTEP_CHECK(node != 0 && old_roles[node] == NodeRole::kFollower);
-      has_new_detached_node = true;
-    }
     if (adds_terms(old_roles[node]) && !adds_terms(roles[node])) {
       old_roles[node] = NodeRole::kLeaf;
       has_new_follower = true;
     }
   }
   if (has_new_follower) run_->errors->end_range(round_, std::move(old_roles));
-  const uint32_t end_round = round_ - std::min(round_, state_->rule.object_delay);
-  run_->errors->start_sums(end_round);
-  // A node's errors are the last that the others need from it. A new follower must not send its errors
-  // earlier, because it could then be detached before it has copied the pending sums of a checkpoint.
-  return has_new_detached_node ? run_->errors->wait_for_sums(end_round) : Status();
+  run_->errors->start_sums(round_ - std::min(round_, state_->rule.object_delay));
 }
 
 Status Reconstruction::wait_for_error_sums(uint32_t end_round) {
@@ -340,8 +331,29 @@ Status Reconstruction::wait_for_preview_sum(uint32_t round) {
   return run_->pass->wait_for_sum({SumKind::kPreview, round}, statistics_.probe_wait);
 }
 
+bool Reconstruction::is_first_attached_node() const {
+  const std::span<const NodeRole> roles = get_roles();
+  return !is_detached() && std::ranges::all_of(roles.first(communicator_->node_index()),
+                                               [](NodeRole role) { return role == NodeRole::kDetached; });
+}
+
+Status Reconstruction::update_first_node() {
+  if (!outcome_->has_detached_nodes) return {};
+  uint32_t source = outcome_->is_detached ? UINT32_MAX : communicator_->rank();
+  LOCKSTEP_RETURN_IF_ERROR(communicator_->allreduce(std::span(&source, 1), Reduction::kMinimum));
+  if (source == 0) return {};
+  for (const MutableByteSpan bytes :
+       {state_->replicated_buffer.bytes(), std::as_writable_bytes(state_->probe_intensity),
+        std::as_writable_bytes(state_->error_history),
+        std::as_writable_bytes(std::span(&outcome_->final_error, 1))}) {
+    if (communicator_->rank() == source) LOCKSTEP_RETURN_IF_ERROR(communicator_->send(bytes, 0));
+    if (communicator_->rank() == 0) LOCKSTEP_RETURN_IF_ERROR(communicator_->receive(bytes, source));
+  }
+  return communicator_->node_barrier();
+}
+
 Status Reconstruction::leave_rounds() {
-  outcome_->has_detached_nodes = true;
+  outcome_->has_detached_nodes = outcome_->is_detached = true;
   result_patches_.clear();
   result_frames_.clear();
   return run_->sums.finish();
@@ -381,6 +393,7 @@ Status Reconstruction::finish_rounds() {
   std::ranges::transform(state_->error_sums.first(round_), state_->error_history.begin(), convert_error);
   outcome_->final_error = convert_error(state_->error_sums[round_]);
   outcome_->has_detached_nodes = std::ranges::count(get_roles(), NodeRole::kDetached) > 0;
+  outcome_->is_detached = false;
   result_patches_ = list_stored_patches();
   const std::span<const uint32_t> frame_indices = run_->sums.get_queue().get_assigned_items();
   result_frames_.assign(frame_indices.begin(), frame_indices.end());

@@ -56,6 +56,8 @@ class Reconstruction {
   /// leave_rounds instead of finish_rounds.
   bool is_detached() const { return run_->sums.is_detached(); }
   Status leave_rounds();
+  /// Whether this node publishes the progress and the previews.
+  bool is_first_attached_node() const;
   /// This node's part of the current round's object in a checkpoint.
   std::vector<Rectangle> list_stored_patches() const { return run_->sums.list_stored_patches(); }
   std::span<const NodeRole> get_roles() const { return run_->sums.get_queue().get_roles(); }
@@ -68,9 +70,14 @@ class Reconstruction {
   /// Since the start or the restore. Only on the first rank.
   const RoundStatistics& get_statistics() const { return statistics_; }
 
+  /// Collective. Follows run_on_team if a node may have been detached. If node 0 was, it gets the final
+  /// replicated state and errors.
+  Status update_first_node();
+
   // These are valid on all ranks after run_on_team.
 
-  /// If it is true, the state and the errors are unspecified on some nodes, but not on node 0.
+  /// If it is true, the state and the errors are unspecified on some nodes, but not on node 0 after
+  /// update_first_node.
   bool has_detached_nodes() const { return outcome_->has_detached_nodes; }
   double get_final_error() const { return outcome_->final_error; }
   double get_fitted_error() const { return outcome_->fitted_error; }
@@ -84,6 +91,7 @@ class Reconstruction {
     double final_error;
     double fitted_error;
     bool has_detached_nodes;
+    bool is_detached;
   };
   /// The first rank's state in run_on_team.
   struct Run {
@@ -111,7 +119,7 @@ class Reconstruction {
   void finish_frame_checks(FramePass pass);
   void start_probe_sum(uint32_t round, const NodeRoles& roles);
   /// Follows a round after which the roles may differ from `old_roles`.
-  Status handle_role_changes(NodeRoles old_roles);
+  void handle_role_changes(NodeRoles old_roles);
   /// Applies the sums of `round`, if any, to the object of the current round.
   ObjectUpdate plan_update(std::optional<uint32_t> round, uint32_t view_index) const;
   void finish_update(const ObjectUpdate& update);

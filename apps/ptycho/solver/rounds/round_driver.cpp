@@ -45,7 +45,7 @@ Status run_team_rounds(Gang& gang, const NodeState& state, Reconstruction& recon
       LOCKSTEP_RETURN_IF_ERROR(previews.publish_pending_previews());
     reconstruction.start_gradients();
     // A round's error is known when its probe gradient has been applied.
-    if (gang.rank() == 0 && state.scalars->latest_error)
+    if (reconstruction.is_first_attached_node() && state.scalars->latest_error)
       report_progress(gang, state, reconstruction, *state.scalars->latest_error, reporting);
     timer.end_phase("compute");
     LOCKSTEP_RETURN_IF_ERROR(checkpoints.advance_checkpoints());
@@ -63,7 +63,7 @@ Status run_team_rounds(Gang& gang, const NodeState& state, Reconstruction& recon
   LOCKSTEP_RETURN_IF_ERROR(previews.update_previews());
   LOCKSTEP_RETURN_IF_ERROR(reconstruction.finish_rounds());
   LOCKSTEP_RETURN_IF_ERROR(previews.publish_pending_previews());
-  if (gang.rank() == 0)
+  if (reconstruction.is_first_attached_node())
     report_progress(gang, state, reconstruction, reconstruction.get_final_error(), reporting);
   return {};
 }
@@ -85,6 +85,7 @@ Status run_rounds(Gang& gang, const NodeState& state, Reconstruction& reconstruc
     LOCKSTEP_RETURN_IF_ERROR(reconstruction.leave_rounds());
     return checkpoints.save_remaining_checkpoints();
   }));
+  LOCKSTEP_RETURN_IF_ERROR(reconstruction.update_first_node());
   timer.end_phase("compute");
   gang.end_phase("rounds");
   timer.add_statistics(reconstruction.get_statistics());

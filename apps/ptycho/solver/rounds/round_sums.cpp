@@ -12,10 +12,17 @@ constexpr uint32_t kMinimumLaggingReportCount = 5;
 WorkQueue make_work_queue(const Communicator& communicator, const NodeState& state) {
   const NodeFrames& frames = state.frames;
   if (!frames.groups.empty()) {
+    const uint32_t interval = state.parameters.checkpoint_interval;
     const WorkOptions options{
         .has_delayed_sums = state.rule.object_delay > 0,
         .maximum_missed_report_count =
             std::max(kMinimumLaggingReportCount, kMaximumLaggingRoundCount / state.rule.probe_interval),
+        // The gang stops when a follower's votes lag by this many rounds and two more.
+        .maximum_lag_round_count =
+            interval == 0
+                ? UINT32_MAX
+                : kMaximumPendingCheckpointCount * std::min(interval, kMaximumLaggingRoundCount) - 2,
+        .pending_round_count = state.rule.get_checkpoint_delay(),
         .joining_nodes = state.joining_nodes};
     return {frames.groups, communicator.node_count(), communicator.node_index(), frames.item_ids, options};
   }
