@@ -35,12 +35,11 @@ inline constexpr SpeedReport kDetachableReport{.item_seconds = 0, .overhead_seco
 /// deterministic: nodes that apply the same reports have the same assignment.
 class WorkBalancer {
  public:
-  /// Every node starts as a relay with its home groups. A follower is detached once more than
-  /// `maximum_missed_report_count` of its reports in a row are missing and the latest is kDetachableReport,
-  /// unless its items need it.
+  /// Every node starts as a relay with its home groups, except the `joining_nodes`, which start as followers.
+  /// Each of their groups needs another holder.
   ///
-  /// The `joining_nodes` cannot compute yet. They are followers until their first report, and each of their
-  /// groups needs another holder.
+  /// A follower gets no work while its report is missing. It is detached once more than
+  /// `maximum_missed_report_count` in a row are, if the latest is kDetachableReport.
   WorkBalancer(std::span<const WorkGroup> groups, uint32_t node_count,
                uint32_t maximum_missed_report_count = UINT32_MAX,
                std::span<const uint32_t> joining_nodes = {});
@@ -70,7 +69,6 @@ class WorkBalancer {
     double minimum_item_seconds = 0;   ///< Limits how fast a slow node's estimate recovers.
     uint32_t missed_report_count = 0;  ///< In a row, as a follower.
     bool is_detachable = false;
-    bool is_joining = false;
 
     double get_expected_item_seconds() const;
     double get_home_seconds() const {

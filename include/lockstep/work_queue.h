@@ -81,6 +81,9 @@ class WorkQueue {
   void record_items(size_t item_count, Duration item_duration);
   /// Records a round's time outside its items and its waits for other nodes.
   void record_overhead(Duration duration);
+  /// Records a wait without polls, as for a checkpoint's commit. It is not this node's overhead, although it
+  /// is part of the next record_overhead, and not its link's delay.
+  void record_blocked_time(Duration duration);
   /// Records a result of SumExchange::take_link_delay, before write_reports.
   void record_link_delay(Duration delay);
   /// Writes this node's part of the zeroed `reports`, which has an element for each node. All nodes call it
@@ -127,6 +130,7 @@ class WorkQueue {
     size_t round_count = 0;
     Duration overhead{};
     Duration link_delay{};
+    Duration blocked_time{};
   };
   /// Fractions of a round.
   struct Thresholds {
@@ -168,6 +172,8 @@ class WorkQueue {
 
   Measurement round_measurement_;
   Measurement report_measurement_;
+  Duration round_blocked_time_{};
+  Duration reported_blocked_time_{};  ///< Of the previous report.
   uint64_t report_number_ = 0;
   std::map<uint64_t, std::vector<uint32_t>> received_items_;
   std::map<uint64_t, RoundValues> values_;

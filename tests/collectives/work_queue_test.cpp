@@ -198,6 +198,35 @@ TEST(WorkBalancerTest, GivesAJoiningNodeWorkOnlyAfterItsFirstReport) {
   EXPECT_EQ(balancer.get_roles()[33], NodeRole::kDetached);
 }
 
+TEST(WorkBalancerTest, GivesNoWorkToAFollowerWithoutAReportHoweverSlowTheOthersBecome) {
+  WorkBalancer balancer(make_torus_groups(), kNodeCount);
+  std::vector<double> costs(kNodeCount, 1);
+  costs[14] = 10;
+  balance_nodes(balancer, costs, 1);
+  costs.assign(kNodeCount, 100);
+  costs[14] = 0;
+  balance_nodes(balancer, costs, 10);
+  EXPECT_EQ(balancer.get_roles()[14], NodeRole::kFollower);
+  costs[14] = 100;
+  balance_nodes(balancer, costs, 1);
+  EXPECT_EQ(balancer.get_roles()[14], NodeRole::kRelay);
+}
+
+TEST(WorkQueueTest, ReportsABlockedTimeNeitherAsOverheadNorAsLinkDelay) {
+  const WorkGroup group{1, 2, {0, 1}};
+  WorkQueue queue({&group, 1}, 2, 0, std::array<uint32_t, 1>{0});
+  queue.record_blocked_time(8s);
+  for (const auto& [overhead, expected_link_seconds] : {std::pair(9s, 2), {1s, 2}, {1s, 10}}) {
+    queue.record_items(1, 1s);
+    queue.record_overhead(overhead);
+    queue.record_link_delay(10s);
+    std::array<SpeedReport, 2> reports{};
+    queue.write_reports(queue.get_roles(), reports);
+    EXPECT_EQ(reports[0].overhead_seconds, 1);
+    EXPECT_EQ(reports[0].link_seconds, expected_link_seconds);
+  }
+}
+
 TEST(WorkBalancerTest, IgnoresReportsThatAreNotTimes) {
   WorkBalancer balancer(make_torus_groups(), kNodeCount);
   std::vector<SpeedReport> reports(kNodeCount, {1, 0});

@@ -76,10 +76,7 @@ WorkBalancer::WorkBalancer(std::span<const WorkGroup> groups, uint32_t node_coun
   }
   for (Node& node : nodes_) node.item_count = node.home_item_count;
   if (joining_nodes.empty()) return;
-  for (const uint32_t index : joining_nodes) {
-    nodes_.at(index).is_joining = true;
-    roles_[index] = NodeRole::kFollower;
-  }
+  for (const uint32_t index : joining_nodes) roles_.at(index) = NodeRole::kFollower;
   for (const WorkGroup& group : groups) {
     LOCKSTEP_CHECK(std::ranges::any_of(group.get_holders(),
                                        [&](uint32_t holder) { return adds_terms(roles_[holder]); }));
@@ -117,7 +114,6 @@ void WorkBalancer::update_estimates(std::span<const SpeedReport> reports) {
         is_missing && roles_[index] == NodeRole::kFollower ? node.missed_report_count + 1 : 0;
     node.is_detachable = report.overhead_seconds == kDetachableReport.overhead_seconds;
     if (is_missing) continue;
-    node.is_joining = false;
     const double overhead_seconds = std::isfinite(report.overhead_seconds) ? report.overhead_seconds : 0;
     item_seconds.push_back(report.item_seconds);
     node.link_seconds = std::max<double>(std::isfinite(report.link_seconds) ? report.link_seconds : 0,
@@ -159,26 +155,28 @@ std::vector<double> WorkBalancer::compute_slowness(double typical_seconds) const
   std::vector<double> slowness;
   for (const Node& node : nodes_) {
     const double seconds = std::max(node.get_home_seconds(), node.link_seconds - normal_link_seconds);
-    const bool is_absent = node.is_joining || roles_[slowness.size()] == NodeRole::kDetached;
-    slowness.push_back(is_absent ? HUGE_VAL : seconds / typical_seconds);
+    slowness.push_back(roles_[slowness.size()] == NodeRole::kDetached ? HUGE_VAL : seconds / typical_seconds);
   }
   return slowness;
 }
 
 void WorkBalancer::select_roles(double typical_seconds) {
-  const std::vector<double> slowness = compute_slowness(typical_seconds);
-  const auto select_idle_role = [this](uint32_t index) {
-    const bool lags =
-        nodes_[index].is_detachable && nodes_[index].missed_report_count > maximum_missed_report_count_;
-    return lags ? NodeRole::kDetached : NodeRole::kFollower;
-  };
+  std::vector<double> slowness = compute_slowness(typical_seconds);
   std::vector<std::pair<double, uint32_t>> slow_nodes;
   double total_capacity = 0;
+  double withheld_capacity = 0;
   for (uint32_t index = 0; index < nodes_.size(); ++index) {
     NodeRole& role = roles_[index];
     if (role == NodeRole::kDetached) continue;
-    if (nodes_[index].is_joining) {
-      role = select_idle_role(index);
+    const Node& node = nodes_[index];
+    const double capacity = node.home_item_count > 0 ? node.home_item_count / slowness[index] : 0;
+    total_capacity += capacity;
+    // Such a follower lags, so with work it would delay the others by all the rounds that it has to catch up.
+    if (node.missed_report_count > 0) {
+      if (node.is_detachable && node.missed_report_count > maximum_missed_report_count_)
+        role = NodeRole::kDetached;
+      withheld_capacity += capacity;
+      slowness[index] = HUGE_VAL;
       continue;
     }
     if (slowness[index] > (role == NodeRole::kFollower ? kFollowerExitSlowness : kFollowerEntrySlowness))
@@ -186,15 +184,13 @@ void WorkBalancer::select_roles(double typical_seconds) {
     role = slowness[index] > (role == NodeRole::kRelay ? kLeafEntrySlowness : kLeafExitSlowness)
                ? NodeRole::kLeaf
                : NodeRole::kRelay;
-    if (nodes_[index].home_item_count > 0) total_capacity += nodes_[index].home_item_count / slowness[index];
   }
   std::ranges::sort(slow_nodes);
-  double withheld_capacity = 0;
   for (const auto& [negated_slowness, index] : slow_nodes) {
     if (!is_dispensable(index, slowness)) continue;
     withheld_capacity -= nodes_[index].home_item_count / negated_slowness;
     if (withheld_capacity > kMaximumFollowerCapacity * total_capacity) break;
-    roles_[index] = select_idle_role(index);
+    roles_[index] = NodeRole::kFollower;
   }
 }
 

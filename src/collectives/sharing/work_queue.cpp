@@ -280,7 +280,13 @@ void WorkQueue::record_items(size_t item_count, Duration item_duration) {
   }
 }
 
+void WorkQueue::record_blocked_time(Duration duration) {
+  round_blocked_time_ += duration;
+  report_measurement_.blocked_time += duration;
+}
+
 void WorkQueue::record_overhead(Duration duration) {
+  duration = std::max(duration - std::exchange(round_blocked_time_, {}), Duration());
   for (Measurement* measurement : {&round_measurement_, &report_measurement_}) {
     ++measurement->round_count;
     measurement->overhead += duration;
@@ -304,13 +310,16 @@ std::optional<uint32_t> WorkQueue::find_reporter(uint32_t node_index, std::span<
 void WorkQueue::write_reports(std::span<const NodeRole> roles, std::span<SpeedReport> reports) {
   ++report_number_;
   const Measurement measurement = std::exchange(report_measurement_, {});
+  // A round trip is measured after it has ended, which can be after the next report.
+  const Duration blocked_time =
+      measurement.blocked_time + std::exchange(reported_blocked_time_, measurement.blocked_time);
   SpeedReport report;
   if (measurement.item_count > 0) {
     report = {static_cast<float>(to_seconds(measurement.item_duration) /
                                  static_cast<double>(measurement.item_count)),
               static_cast<float>(to_seconds(measurement.overhead) /
                                  static_cast<double>(std::max<size_t>(measurement.round_count, 1))),
-              static_cast<float>(to_seconds(measurement.link_delay))};
+              static_cast<float>(to_seconds(std::max(measurement.link_delay - blocked_time, Duration())))};
   }
   if (!adds_terms(roles[node_index_])) {
     if (const std::optional<uint32_t> reporter = find_reporter(node_index_, roles))

@@ -152,7 +152,11 @@ Status CheckpointSaver::save_remaining_checkpoints() {
 
 Status CheckpointSaver::advance_checkpoints() {
   const uint32_t round = reconstruction_->get_round();
-  if (save_round_ == round) LOCKSTEP_RETURN_IF_ERROR(save_checkpoint());
+  if (save_round_ == round) {
+    const TimePoint start_time = Clock::now();
+    LOCKSTEP_RETURN_IF_ERROR(save_checkpoint());
+    reconstruction_->record_blocked_time(Clock::now() - start_time);
+  }
   const uint32_t interval = state_->parameters.checkpoint_interval;
   const UpdateRule& rule = state_->rule;
   if (interval == 0 || round % interval != 0 || round == checkpoint_round_ || round == rule.round_count)

@@ -48,6 +48,8 @@ class Reconstruction {
   Status wait_for_error_sums(uint32_t end_round);
   Status wait_for_preview_sum(uint32_t round);
 
+  /// See WorkQueue::record_blocked_time.
+  void record_blocked_time(Duration duration) { run_->sums.get_queue().record_blocked_time(duration); }
   /// Sums the errors before the current round in the background.
   void start_error_sum() { run_->errors->end_range(round_, run_->sums.get_roles()); }
   /// Sums `values` for node 0 in the background.
