@@ -83,7 +83,6 @@ class WorkBalancer {
   /// Returns each node's time for its home groups, relative to `typical_seconds`. A slow link adds to it.
   std::vector<double> compute_slowness(double typical_seconds) const;
   bool is_dispensable(uint32_t node_index, std::span<const double> slowness) const;
-  void balance_groups(double typical_seconds);
   /// Gives the group's items to the holders that would otherwise finish first.
   void balance_group(size_t group_index, double foreign_penalty_seconds);
 

@@ -58,6 +58,9 @@ class WorkQueue {
   /// Returns whether any group of the gang has several holders. Otherwise no role or assignment ever changes.
   bool has_shared_groups() const { return has_shared_groups_; }
   std::span<const NodeRole> get_roles() const { return balancer_.get_roles(); }
+  SpeedReport get_expected_speed(uint32_t node_index) const {
+    return balancer_.get_expected_speed(node_index);
+  }
   /// The ascending indices of the items that the latest reports assign to this node.
   std::span<const uint32_t> get_assigned_items() const { return assigned_items_; }
 
@@ -89,7 +92,8 @@ class WorkQueue {
   /// Writes this node's part of the zeroed `reports`, which has an element for each node. All nodes call it
   /// equally often, and sum `reports` with `roles`. A follower's report arrives through another node.
   void write_reports(std::span<const NodeRole> roles, std::span<SpeedReport> reports);
-  /// Applies the summed `reports`, between two rounds.
+  /// Applies the summed `reports`, between two rounds. Before the first, they may be the speeds that an
+  /// earlier attempt expected.
   void apply_reports(std::span<const SpeedReport> reports);
 
   /// Sends `bytes`, which has a value for each item of `batch`, to the items' other holders.

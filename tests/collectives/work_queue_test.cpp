@@ -183,12 +183,12 @@ TEST(WorkBalancerTest, GivesAJoiningNodeWorkOnlyAfterItsFirstReport) {
   WorkBalancer balancer(make_torus_groups(), kNodeCount, /*maximum_missed_report_count=*/3, joining_nodes);
   std::vector<double> costs(kNodeCount, 1);
   const std::vector<double> initial_times = balance_nodes(balancer, costs, 0);
-  EXPECT_LT(std::ranges::max(initial_times), 1.2 * 4 * kGroupSize);
   for (const uint32_t node : joining_nodes) {
     EXPECT_EQ(initial_times[node], 0);
     costs[node] = 0;
   }
-  balance_nodes(balancer, costs, 3);
+  EXPECT_LT(std::ranges::max(balance_nodes(balancer, costs, 1)), 1.2 * 4 * kGroupSize);
+  balance_nodes(balancer, costs, 2);
   for (const uint32_t node : joining_nodes) EXPECT_EQ(balancer.get_roles()[node], NodeRole::kFollower);
   costs[14] = 1;
   costs[15] = 10;

@@ -1,6 +1,6 @@
 #include <future>
-#include <mutex>
 #include <set>
+#include <thread>
 
 #include "ptycho/solver/recovery/share_assignment.h"
 #include "ptycho_solver/support/solver_fixture.h"
@@ -137,6 +137,25 @@ TEST_P(RecoveryTest, ReadsTheInputWithoutACheckpointOrWithoutAnyHolderOfAFrame) 
   // This worker has a share of another layout.
   stage_.workers[3] = old_worker;
   EXPECT_TRUE(retry_from_round(40));
+}
+
+TEST_P(RecoveryTest, StartsANodeThatWasSlowWithoutFrames) {
+  constexpr uint32_t kSlowNode = 3;
+  std::vector<double> frame_counts;
+  Duration delay = 10ms;
+  stage_.on_work_reported = [&](uint32_t node_index, double frame_count, Duration) {
+    if (node_index != kSlowNode) return;
+    frame_counts.push_back(frame_count);
+    std::this_thread::sleep_for(delay);
+  };
+  // The host's load may make the others as slow. Without speeds, every first round would have all own frames.
+  for (;; delay *= 2) {
+    ASSERT_LT(delay, 500ms);
+    EXPECT_TRUE(retry_from_round(10));
+    frame_counts.clear();
+    EXPECT_TRUE(retry_from_round(40));
+    if (frame_counts.at(0) == 0) break;
+  }
 }
 
 TEST_P(RecoveryTest, RunsTheRoundsWithoutWaitingForAJoiningNodeAndDetachesOneThatIsTooLate) {

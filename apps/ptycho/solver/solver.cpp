@@ -57,7 +57,7 @@ Result<std::optional<StartingPoint>> reconstruct_scan(Gang& gang, SolverInput& i
                             Reconstruction::create(gang.communicator(), state));
   // Only rank 0 adds modes, because the math library may round differently on another CPU.
   const bool has_all_modes = input.given.mode_count >= state.model.mode_count;
-  LOCKSTEP_RETURN_IF_ERROR(start.shared_state
+  LOCKSTEP_RETURN_IF_ERROR(start.is_restored
                                ? restore_checkpoint(gang, state, reconstruction)
                                : reconstruction.start_from_probe(std::move(start.probe), has_all_modes));
   bind_to_node_core(gang.communicator());

@@ -75,16 +75,11 @@ WorkBalancer::WorkBalancer(std::span<const WorkGroup> groups, uint32_t node_coun
     nodes_[group.holders[0]].home_item_count += group.item_count;
   }
   for (Node& node : nodes_) node.item_count = node.home_item_count;
-  if (joining_nodes.empty()) return;
   for (const uint32_t index : joining_nodes) roles_.at(index) = NodeRole::kFollower;
   for (const WorkGroup& group : groups) {
     LOCKSTEP_CHECK(std::ranges::any_of(group.get_holders(),
                                        [&](uint32_t holder) { return adds_terms(roles_[holder]); }));
   }
-  // Without any report, all nodes are expected to need the same time for their home groups.
-  for (Node& node : nodes_) node.item_seconds = 1 / std::max(node.home_item_count, 1.0);
-  balance_groups(1);
-  for (Node& node : nodes_) node.item_seconds = 0;
 }
 
 void WorkBalancer::apply_reports(std::span<const SpeedReport> reports) {
@@ -93,10 +88,6 @@ void WorkBalancer::apply_reports(std::span<const SpeedReport> reports) {
   const double typical_seconds = compute_typical_seconds();
   if (typical_seconds == 0) return;
   select_roles(typical_seconds);
-  balance_groups(typical_seconds);
-}
-
-void WorkBalancer::balance_groups(double typical_seconds) {
   for (int sweep = 0; sweep < kSweepCount; ++sweep) {
     for (size_t index = 0; index < groups_.size(); ++index)
       balance_group(sweep % 2 == 0 ? index : groups_.size() - 1 - index, kForeignPenalty * typical_seconds);

@@ -2,26 +2,10 @@
 
 #include "ptycho/solver/model/initial_probe.h"
 #include "ptycho/solver/model/model_selection.h"
+#include "ptycho/solver/rounds/checkpoint_header.h"
 
 namespace lockstep::ptycho {
 namespace {
-
-Result<StartingPoint> read_checkpoint_model(Gang& gang) {
-  static_assert(std::is_trivially_copyable_v<ScanModel>);
-  Communicator& communicator = gang.communicator();
-  LOCKSTEP_ASSIGN_OR_RETURN(const SharedBuffer buffer, communicator.allocate_node_buffer(sizeof(ScanModel)));
-  std::string shared_state;
-  if (communicator.local_rank() == 0) {
-    LOCKSTEP_ASSIGN_OR_RETURN(shared_state, gang.restore_shared_state());
-    if (shared_state.size() < sizeof(ScanModel)) {
-      return make_error(ErrorCode::kDataLoss, "the checkpoint's shared state has only {} bytes",
-                        shared_state.size());
-    }
-    std::ranges::copy(to_bytes(shared_state).first(sizeof(ScanModel)), buffer.bytes().begin());
-  }
-  LOCKSTEP_RETURN_IF_ERROR(communicator.node_barrier());
-  return StartingPoint{.model = buffer.as_span<ScanModel>()[0], .shared_state = std::move(shared_state)};
-}
 
 /// Returns the model that needs no trial.
 ScanModel make_default_model(const SolverParameters& parameters, const GivenProbe& given) {
@@ -41,8 +25,9 @@ ScanModel make_default_model(const SolverParameters& parameters, const GivenProb
 Result<StartingPoint> select_starting_point(Gang& gang, const SolverParameters& parameters,
                                             const NodeFrames& frames, const FrameStatistics& statistics,
                                             const GivenProbe& given) {
-  if (gang.restored_round() > 0) return read_checkpoint_model(gang);
-  return select_initial_point(gang, parameters, frames, statistics, given);
+  if (gang.restored_round() == 0) return select_initial_point(gang, parameters, frames, statistics, given);
+  LOCKSTEP_ASSIGN_OR_RETURN(const CheckpointHeader header, read_checkpoint_header(gang));
+  return StartingPoint{.model = header.model, .is_restored = true};
 }
 
 Result<StartingPoint> select_initial_point(Gang& gang, const SolverParameters& parameters,

@@ -9,9 +9,8 @@ namespace lockstep::ptycho {
 
 struct StartingPoint {
   ScanModel model;
-  Probe probe;  ///< At least on rank 0, but only without a checkpoint.
-  /// Set if the rounds resume from a checkpoint. Only local rank 0 has the bytes.
-  std::optional<std::string> shared_state;
+  Probe probe;               ///< At least on rank 0, but only without a checkpoint.
+  bool is_restored = false;  ///< Whether the rounds resume from a checkpoint.
 };
 
 /// Collective. Ignores checkpoints. Without a given probe, it runs trials to select the model.

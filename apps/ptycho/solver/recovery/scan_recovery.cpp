@@ -7,6 +7,7 @@
 #include "ptycho/records/tile_grid.h"
 #include "ptycho/solver/node_memory.h"
 #include "ptycho/solver/recovery/share_assignment.h"
+#include "ptycho/solver/rounds/checkpoint_header.h"
 
 namespace lockstep::ptycho {
 namespace {
@@ -159,12 +160,21 @@ Result<NodeFrames> open_share(Communicator& communicator, const ScanLayout& layo
   return make_node_frames(communicator, layout.scan, node_share);
 }
 
-KnownLayout map_layout_to_nodes(const ScanLayout& layout, const ShareAssignment& assignment) {
+KnownLayout map_layout_to_nodes(const ScanLayout& layout, const ShareAssignment& assignment,
+                                const CheckpointHeader& header) {
   SharedRegion region = layout.region;
   region.node_areas.clear();
   for (const std::optional<uint32_t> share : assignment.node_shares)
     region.node_areas.push_back(share ? layout.region.node_areas[*share] : Rectangle{});
-  return {layout.placement, std::make_shared<SharedRegion>(std::move(region)), assignment.joining_nodes};
+  // If the checkpoint's attempt had another layout, the speeds are wrong, which costs only time.
+  std::map<std::optional<uint32_t>, SpeedReport> share_speeds;
+  for (const auto& [share_index, speed] : header.speeds) share_speeds[share_index] = speed;
+  std::vector<SpeedReport> speeds;
+  speeds.reserve(assignment.node_shares.size());
+  for (const std::optional<uint32_t> share : assignment.node_shares) speeds.push_back(share_speeds[share]);
+  for (const uint32_t node : assignment.joining_nodes) speeds[node] = {};
+  return {layout.placement, std::make_shared<SharedRegion>(std::move(region)), assignment.node_shares,
+          assignment.joining_nodes, std::move(speeds)};
 }
 
 }  // namespace
@@ -231,7 +241,8 @@ Result<std::optional<ResumedScan>> resume_scan(Gang& gang) {
     transfers->send_frames(layout.groups, *assignment, parse_entries(share.entries));
   }
   LOCKSTEP_ASSIGN_OR_RETURN(resumed.loaded.frames, open_share(communicator, layout, *assignment, share));
-  resumed.layout = map_layout_to_nodes(layout, *assignment);
+  LOCKSTEP_ASSIGN_OR_RETURN(const CheckpointHeader header, read_checkpoint_header(gang));
+  resumed.layout = map_layout_to_nodes(layout, *assignment, header);
   resumed.loaded.given = std::move(layout.given);
   resumed.statistics = std::move(layout.statistics);
   return std::optional(std::move(resumed));

@@ -1,7 +1,5 @@
 #include "ptycho/solver/rounds/checkpoints.h"
 
-#include <cstring>
-
 namespace lockstep::ptycho {
 namespace {
 
@@ -9,12 +7,6 @@ namespace {
 constexpr int64_t kSnapshotTileSide = 128;
 
 enum ArrayIndex : uint8_t { kObjectArray, kReplicatedArray, kCorrectionArray };
-
-/// Begins the shared state. Any CheckpointCorrections::Writer follows.
-struct CheckpointHeader {
-  ScanModel model;          ///< It comes first, because it determines the layout of the rest.
-  bool is_compact = false;  ///< Of the CheckpointArray.
-};
 
 /// Returns the first round whose sums with `delay` are pending at the start of `round`.
 uint32_t get_first_pending_round(uint32_t round, uint32_t delay) { return round - std::min(round, delay); }
@@ -25,7 +17,7 @@ Status restore_replicated_state(Gang& gang, const NodeState& state, Reconstructi
   LOCKSTEP_ASSIGN_OR_RETURN(const ReplicatedSnapshot snapshot,
                             ReplicatedSnapshot::create(gang.communicator(), state));
   const std::span<const NodeRole> roles = reconstruction.get_roles();
-  if (std::ranges::find_if(roles, adds_terms) - roles.begin() == gang.communicator().node_index())
+  if (std::ranges::min_element(roles) - roles.begin() == gang.communicator().node_index())
     LOCKSTEP_RETURN_IF_ERROR(
         gang.restore_array(kReplicatedArray, snapshot.describe_array(/*is_stored=*/true).patches));
   LOCKSTEP_RETURN_IF_ERROR(reconstruction.sum_restored_values(snapshot.buffer.as_span<int32_t>()));
@@ -45,17 +37,7 @@ Status restore_replicated_state(Gang& gang, const NodeState& state, Reconstructi
 /// Runs on one rank of each node.
 Status restore_node_state(Gang& gang, const NodeState& state, uint32_t round) {
   const TimelineSpan span(gang.communicator(), "restore object");
-  LOCKSTEP_ASSIGN_OR_RETURN(const std::string shared_state, gang.restore_shared_state());
-  CheckpointHeader header;
-  std::vector<CheckpointCorrections::Writer> writers;
-  if (shared_state.size() < sizeof(header))
-    return make_error(ErrorCode::kDataLoss, "the checkpoint's shared state has only {} bytes",
-                      shared_state.size());
-  std::memcpy(&header, shared_state.data(), sizeof(header));
-  writers.resize((shared_state.size() - sizeof(header)) / sizeof(writers[0]));
-  const MutableByteSpan writer_bytes = std::as_writable_bytes(std::span(writers));
-  std::ranges::copy(to_bytes(shared_state).last(writer_bytes.size()), writer_bytes.begin());
-
+  LOCKSTEP_ASSIGN_OR_RETURN(const CheckpointHeader header, read_checkpoint_header(gang));
   LOCKSTEP_ASSIGN_OR_RETURN(const CheckpointArray array,
                             CheckpointArray::create(gang.communicator(), state, header.is_compact));
   LOCKSTEP_RETURN_IF_ERROR(
@@ -66,8 +48,9 @@ Status restore_node_state(Gang& gang, const NodeState& state, uint32_t round) {
          ++pending)
       array.copy_sums(CopyDirection::kRestore, patch, pending);
   }
-  return writers.empty() ? Status()
-                         : CheckpointCorrections::restore_corrections(gang, kCorrectionArray, writers, state);
+  return header.writers.empty()
+             ? Status()
+             : CheckpointCorrections::restore_corrections(gang, kCorrectionArray, header.writers, state);
 }
 
 }  // namespace
@@ -107,13 +90,13 @@ CheckpointSaver::CheckpointSaver(Gang& gang, const NodeState& state, Reconstruct
     : gang_(&gang),
       state_(&state),
       reconstruction_(&reconstruction),
-      shared_state_(to_string_view(encode_value(CheckpointHeader{state.model, is_compact}))),
+      header_{state.model, is_compact},
       replicated_(std::move(replicated)),
       array_(std::move(array)),
       checkpoint_round_(reconstruction.get_round()) {
   if (state.model.placement.position_mode != PositionMode::kRefined) return;
-  shared_state_ +=
-      to_string_view(std::as_bytes(corrections_.emplace(gang.communicator(), state).get_writers()));
+  std::ranges::copy(corrections_.emplace(gang.communicator(), state).get_writers(),
+                    std::back_inserter(header_.writers));
 }
 
 Result<CheckpointSaver> CheckpointSaver::create(Gang& gang, const NodeState& state,
@@ -128,7 +111,14 @@ Result<CheckpointSaver> CheckpointSaver::create(Gang& gang, const NodeState& sta
 
 Status CheckpointSaver::save_checkpoint() {
   save_round_.reset();
-  CheckpointState checkpoint{.shared_state = to_bytes(shared_state_),
+  header_.speeds.clear();
+  const std::vector<std::optional<uint32_t>>& shares = state_->known_layout.node_shares;
+  for (uint32_t node = 0; gang_->rank() == 0 && node < gang_->communicator().node_count(); ++node) {
+    if (const std::optional<uint32_t> share = shares.empty() ? node : shares[node])
+      header_.speeds.push_back({*share, reconstruction_->get_expected_speed(node)});
+  }
+  const std::string shared_state = encode_checkpoint_header(header_);
+  CheckpointState checkpoint{.shared_state = to_bytes(shared_state),
                              .arrays = {array_.describe_patches(std::exchange(patches_, {})),
                                         replicated_.describe_array(std::exchange(stores_replicated_, false))},
                              .maximum_pending_count = kMaximumPendingCheckpointCount};

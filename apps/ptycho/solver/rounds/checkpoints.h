@@ -2,7 +2,7 @@
 #pragma once
 
 #include "ptycho/solver/rounds/checkpoint_array.h"
-#include "ptycho/solver/rounds/checkpoint_corrections.h"
+#include "ptycho/solver/rounds/checkpoint_header.h"
 #include "ptycho/solver/rounds/reconstruction.h"
 
 namespace lockstep::ptycho {
@@ -48,7 +48,7 @@ class CheckpointSaver {
   Gang* gang_;
   const NodeState* state_;
   Reconstruction* reconstruction_;
-  std::string shared_state_;
+  CheckpointHeader header_;
   ReplicatedSnapshot replicated_;
   CheckpointArray array_;
   std::optional<CheckpointCorrections> corrections_;

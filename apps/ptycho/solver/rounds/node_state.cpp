@@ -47,7 +47,7 @@ Result<NodeState> allocate_node_state(Communicator& communicator, const SolverPa
   LOCKSTEP_ASSIGN_OR_RETURN(state.region,
                             plan_object_region(communicator, state.frames, parameters.allreduce_mode,
                                                known.placement == model.placement ? known.region : nullptr));
-  state.joining_nodes = known.joining_nodes;
+  state.known_layout = known;
   state.has_shared_groups =
       std::ranges::any_of(input.groups, [](const WorkGroup& group) { return group.holder_count > 1; });
   state.has_dense_sums = state.is_dense() || communicator.node_count() == 1;

@@ -44,8 +44,10 @@ struct ReplicatedScalars {
 /// What a retry knows without a collective. Equal on all ranks.
 struct KnownLayout {
   FramePlacement placement;
-  std::shared_ptr<const SharedRegion> region;  ///< ObjectRegion::gang_region for `placement`, or null.
-  std::vector<uint32_t> joining_nodes;         ///< They start the rounds late, as followers.
+  std::shared_ptr<const SharedRegion> region;        ///< ObjectRegion::gang_region for `placement`, or null.
+  std::vector<std::optional<uint32_t>> node_shares;  ///< Empty if each node has the share of its own index.
+  std::vector<uint32_t> joining_nodes;               ///< They start the rounds late, as followers.
+  std::vector<SpeedReport> speeds;                   ///< For each node, or empty. Zero for a joining one.
 };
 
 /// What the retired frames of the live schedule contribute to one array: `weights` to its preconditioner, and
@@ -63,8 +65,8 @@ struct NodeState {
   bool has_shared_groups = false;  ///< Whether any frame of the scan has several holders.
   /// Whether the object's sums are dense sums, as they also are on a single node.
   bool has_dense_sums = false;
-  bool checks_sums = false;             ///< Whether there are sums between nodes, outside a trial.
-  std::vector<uint32_t> joining_nodes;  ///< As in KnownLayout.
+  bool checks_sums = false;  ///< Whether there are sums between nodes, outside a trial.
+  KnownLayout known_layout;
   ObjectRegion region;
   ScanModel model;
   /// Set in a trial: this many last frames add only to the error, and the others only to the gradients.

@@ -63,6 +63,9 @@ class Reconstruction {
   /// This node's part of the current round's object in a checkpoint.
   std::vector<Rectangle> list_stored_patches() const { return run_->sums.list_stored_patches(); }
   std::span<const NodeRole> get_roles() const { return run_->sums.get_queue().get_roles(); }
+  SpeedReport get_expected_speed(uint32_t node_index) const {
+    return run_->sums.get_queue().get_expected_speed(node_index);
+  }
   /// The object with which the current round started. It is the state's own only outside run_on_team.
   std::span<float> get_object() const { return views_.get_views()[views_.get_view_index(round_)].object; }
   /// The number of completed rounds.

@@ -23,8 +23,11 @@ WorkQueue make_work_queue(const Communicator& communicator, const NodeState& sta
                 ? UINT32_MAX
                 : kMaximumPendingCheckpointCount * std::min(interval, kMaximumLaggingRoundCount) - 2,
         .pending_round_count = state.rule.get_checkpoint_delay(),
-        .joining_nodes = state.joining_nodes};
-    return {frames.groups, communicator.node_count(), communicator.node_index(), frames.item_ids, options};
+        .joining_nodes = state.known_layout.joining_nodes};
+    WorkQueue queue(frames.groups, communicator.node_count(), communicator.node_index(), frames.item_ids,
+                    options);
+    if (!state.known_layout.speeds.empty()) queue.apply_reports(state.known_layout.speeds);
+    return queue;
   }
   std::vector<uint32_t> item_ids(frames.positions.size());
   std::iota(item_ids.begin(), item_ids.end(), 0);
