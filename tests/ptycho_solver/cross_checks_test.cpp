@@ -76,8 +76,8 @@ class CorruptedStateTest : public testing::Test {
           LOCKSTEP_ASSIGN_OR_RETURN(Reconstruction reconstruction,
                                     Reconstruction::create(communicator, state));
           Probe probe{1, kShape, std::vector<Complex>(kShape.pixel_count())};
-          for (int index = 0; Complex & value : probe.values)
-            value = std::polar(1.0f, static_cast<float>(++index * index % 13));
+          for (size_t index = 0; index < probe.values.size(); ++index)
+            probe.values[index] = std::polar(1.0f, static_cast<float>(index * index % 13));
           LOCKSTEP_RETURN_IF_ERROR(reconstruction.start_from_probe(probe));
           const auto run_all_rounds = [&]() -> Status {
             while (reconstruction.get_round() < state.rule.round_count) {

@@ -20,9 +20,11 @@ The object differed in three of three runs. It was right with `--checkpoint-inte
 
 ## Fix
 
-The gang waits only for the errors whose sums have started anyway. They include those of the detached node, which has been a follower for at least six reports.
-`save_remaining_checkpoints` also checks that the copy is complete. With only that check, the reproduction aborted the attempt and then gave the right image.
+At first the gang waited only for the errors whose sums had started anyway, which kept the order. No test could force that sequence.
+
+Now the errors protect nothing. A follower announces each round that it starts, and is [detached](../../decisions/detachment.md) only after it has itself passed the round in which it saves its last checkpoint with data.
+`save_remaining_checkpoints` checks that the copy is complete.
 
 ## Test
 
-No test forces the sequence. That needs a way to script the reports in `StandaloneStage`.
+`DetachmentTest.WaitsUntilTheFollowerHasPassedItsPendingRounds` scripts the rounds of a follower and of its reporter.

@@ -1,0 +1,36 @@
+# Joining, lagging and detached nodes
+
+It changes the last sections of [shared frames](shared-frames.md).
+
+## One rule
+
+A **follower without a report gets no work**. That covers a node that joins a retry, one that lags, and one that the checkpoint knew as slow. A lost share without a node is not a role at all: the retry
+[renumbers the groups](recovery-from-memory.md), so the sums and the balancer never see an absent node.
+
+## When a node may be detached
+
+The gang used to wait for a follower's errors before it detached it. That order also had to protect the follower's part of a checkpoint, and [once did not](../bugs/solver/detached-node-saves-stale-sums.md).
+Node 0 was exempt, because it alone stored the probe's state, which is complete only some rounds later.
+
+Now a follower tells its frames' other holders each round that it starts. The one that adds its report marks it as detachable once it has passed the last round in which it can owe anything. No node waits for that,
+and the invariant is in `WorkQueue`, where a test can script it. Therefore:
+
+- The first relay stores the probe's state, so a starved node 0 is no longer on a commit's path with 2.6 MB.
+- Node 0 can be detached. The first attached node publishes the progress, and sends node 0 the final state for the summary. With 6 machines in network namespaces and 3 Mbit/s for node 0, 300 rounds took 7.0 and 7.7 s,
+  like 6.5 and 10.1 s for other nodes on that loaded host. Its `solver_seconds` then end at its detachment.
+
+## Not built
+
+**The return of a detached node.** It would need the object, its velocity and the pending sums from its neighbours, the probe's state, the balancer's state and the open ranges of the errors, all of one round, and an exchange that can attach a node again.
+That gains one node's share for the rest of a run of seconds. The node does return with any retry.
+
+**A stall of 0.5 s for a slow link.** It is still the five to seven rounds until the node's report takes effect, each at the speed of the link.
+
+| Option | Why not |
+|---|---|
+| Apply reports earlier | Roles must be equal on all nodes, and a distant node may already have started the third round after the report's |
+| A small sum of reports in every round, with a delay of 2 | By count it would save about half, but couples all nodes within two rounds, and the rounds already wait more than they compute on real machines |
+| The slow node hands off all its frames at once, without agreement | It still sums tiles for others, and must receive its results before it can start, and hand off, the next round |
+| Restart without it | A retry takes 0.7 s, besides the rounds that it loses |
+
+What stands in the way is that a tile's owner cannot change within a sum.
