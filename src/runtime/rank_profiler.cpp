@@ -1,21 +1,26 @@
 #include "runtime/rank_profiler.h"
 
+#include <charconv>
 #include <cmath>
 #include <ctime>
-#include <fstream>
 
+#include "common/file.h"
 #include "common/profile.h"
 
 namespace lockstep {
 namespace {
 
+constexpr size_t kMaximumStatisticsSizeBytes = 256;
+
 /// The second field of schedstat (the kernel's Documentation/scheduler/sched-stats.rst), or 0 without that
 /// file.
 double read_run_queue_seconds() {
-  double cpu_nanoseconds = 0;
-  double run_queue_nanoseconds = 0;
-  std::ifstream("/proc/thread-self/schedstat") >> cpu_nanoseconds >> run_queue_nanoseconds;
-  return 1e-9 * run_queue_nanoseconds;
+  // A file stream would fault in its locale's code in every rank, before the rank's first instruction.
+  const Result<std::string> text = read_file("/proc/thread-self/schedstat", kMaximumStatisticsSizeBytes);
+  if (!text.ok()) return 0;
+  uint64_t run_queue_nanoseconds = 0;
+  std::from_chars(text->data() + (text->find(' ') + 1), text->data() + text->size(), run_queue_nanoseconds);
+  return 1e-9 * static_cast<double>(run_queue_nanoseconds);
 }
 
 }  // namespace
