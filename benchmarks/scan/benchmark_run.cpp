@@ -16,6 +16,7 @@ namespace lockstep::ptycho {
 namespace {
 
 constexpr double kBytesPerSecondPerSender = 0.7e9;
+constexpr Duration kLiveObservationInterval = std::chrono::milliseconds(100);
 constexpr double kTriggerDelaySeconds = 0.5;
 
 Duration get_request_timeout(const RunOptions& options) {
@@ -154,25 +155,53 @@ class WorkloadRun {
                               workload_.simulations.front().seed);
   }
 
-  Result<ScanResult> wait_for_image(ScanMeasurement& scan) {
+  bool is_live() const {
+    return workload_.reconstruction.parameters.solver.window.schedule == ScheduleKind::kLive;
+  }
+
+  Status observe_solver(const JobInfo& job, AttemptRecorder& recorder, ScanMeasurement& scan) {
+    recorder.observe_job(job);
+    if (is_live()) LOCKSTEP_RETURN_IF_ERROR(record_preview(client_, job, scan.previews));
+    if (!options_.kill_round || scan.killed_worker_id ||
+        job.stages.back().progress.completed_count < *options_.kill_round)
+      return {};
+    LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo job_with_ranks, client_.get_job(job.job_id));
+    recorder.observe_job(job_with_ranks);
+    LOCKSTEP_ASSIGN_OR_RETURN(scan.killed_worker_id, destroy_gang_worker(client_, job_with_ranks));
+    return {};
+  }
+
+  /// Only the live schedule has rounds before the scan's end.
+  Status wait_for_scan_end(AttemptRecorder& recorder, ScanMeasurement& scan) {
+    JobId job_id;
+    TimePoint next_time = Clock::now();
+    return wait_until([&]() -> Result<bool> {
+      if (get_unix_time() >= scan.scheduled_end_time) return true;
+      if (!is_live() || Clock::now() < next_time) return false;
+      next_time = Clock::now() + kLiveObservationInterval;
+      if (job_id == JobId()) {
+        if (const Result<ScanStatus> status = read_scan_status(client_, scan.stored.name); status.ok())
+          job_id = status->job_id;
+        return false;
+      }
+      LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo job, client_.wait_for_job(job_id, {}));
+      LOCKSTEP_RETURN_IF_ERROR(observe_solver(job, recorder, scan));
+      return false;
+    });
+  }
+
+  Result<ScanResult> wait_for_image(AttemptRecorder recorder, ScanMeasurement& scan) {
     LOCKSTEP_ASSIGN_OR_RETURN(SubmittedScan submitted, read_submitted_scan(client_, scan.stored));
     submitted.end_time = scan.scheduled_end_time;
     ProgressLine progress;
     const JobObserver show_progress = make_progress_observer(progress);
-    AttemptRecorder recorder;
     std::unique_ptr<SpeedReplay> replay;
     const auto observe_job = [&](const JobInfo& job) -> Status {
-      recorder.observe_job(job);
       if (!speed_trace_.empty() && !replay && has_running_gang(job)) {
         LOCKSTEP_ASSIGN_OR_RETURN(replay, start_speed_replay(job.job_id));
       }
-      if (!options_.kill_round || scan.killed_worker_id ||
-          job.stages.back().progress.completed_count < *options_.kill_round)
-        return show_progress(job);
-      LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo job_with_ranks, client_.get_job(job.job_id));
-      recorder.observe_job(job_with_ranks);
-      LOCKSTEP_ASSIGN_OR_RETURN(scan.killed_worker_id, destroy_gang_worker(client_, job_with_ranks));
-      return {};
+      LOCKSTEP_RETURN_IF_ERROR(observe_solver(job, recorder, scan));
+      return show_progress(job);
     };
     LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo job, wait_for_success(client_, submitted.job_id, observe_job));
     Result<ScanResult> result = read_scan_result(client_, submitted, job);
@@ -189,14 +218,15 @@ class WorkloadRun {
     return result;
   }
 
-  Status wait_for_final_image(ScanMeasurement& scan) {
+  Status wait_for_final_image(AttemptRecorder recorder, ScanMeasurement& scan) {
     LOCKSTEP_RETURN_IF_ERROR(wait_for_seal(scan.stored));
     // The frames of a gateway that was unreachable lead to another version of the image.
     ProgressLine progress;
     for (bool has_new_version = true; has_new_version;) {
-      LOCKSTEP_ASSIGN_OR_RETURN(scan.result, wait_for_image(scan));
-      LOCKSTEP_ASSIGN_OR_RETURN(
-          has_new_version, wait_for_next_version(client_, scan.stored, progress, options_.recovery_timeout));
+      LOCKSTEP_ASSIGN_OR_RETURN(scan.result, wait_for_image(std::exchange(recorder, {}), scan));
+      LOCKSTEP_ASSIGN_OR_RETURN(has_new_version,
+                                wait_for_next_version(client_, scan.stored, scan.result->solution, progress,
+                                                      options_.recovery_timeout));
     }
     return {};
   }
@@ -223,15 +253,16 @@ class WorkloadRun {
     scan.scheduled_start_time = start_time + workload_.scans[scan_index].start_seconds;
     scan.scheduled_end_time = start_time + workload_.scans[scan_index].end_seconds;
     scan.stored.name = make_scan_name(pipeline_.name, {scan_index + 1}, 1);
-    LOCKSTEP_RETURN_IF_ERROR(wait_until([&] { return get_unix_time() >= scan.scheduled_end_time; }));
+    AttemptRecorder recorder;
+    LOCKSTEP_RETURN_IF_ERROR(wait_for_scan_end(recorder, scan));
     if (!workload_.reconstructs) return read_stored_frames(scan);
-    Status status = wait_for_final_image(scan);
+    Status status = wait_for_final_image(std::move(recorder), scan);
     // The pipeline solves a failed scan again when it gets further frames or disk space.
     const TimePoint deadline = Clock::now() + options_.recovery_timeout;
     LOCKSTEP_RETURN_IF_ERROR(wait_until([&]() -> Result<bool> {
       if (status.ok()) return true;
       if (!options_.has_external_fault || Clock::now() > deadline) return status;
-      status = wait_for_final_image(scan);
+      status = wait_for_final_image({}, scan);
       return status.ok();
     }));
     fmt::print(stderr, "scan {} of {}: {:.2f} s to the image\n", scan_index + 1, workload_.scans.size(),
@@ -291,10 +322,10 @@ Result<RunMeasurement> run_workload(const Workload& workload, const Simulators& 
     return Status(ErrorCode::kInvalidArgument,
                   "--kill-round destroys a worker, so it cannot be used with a given cluster");
   }
-  if (const uint32_t round_count = workload.reconstruction.parameters.solver.round_count;
-      options.kill_round >= round_count)
+  const SolverParameters& solver = workload.reconstruction.parameters.solver;
+  if (solver.window.schedule == ScheduleKind::kBatch && options.kill_round >= solver.round_count)
     return make_error(ErrorCode::kInvalidArgument, "--kill-round {} must be below --rounds {}",
-                      *options.kill_round, round_count);
+                      *options.kill_round, solver.round_count);
   if (options.sender_hosts.size() > workload.maximum_socket_count) {
     return make_error(ErrorCode::kInvalidArgument,
                       "--sender-hosts has {} entries, but the preset allows at most {}",

@@ -3,6 +3,7 @@
 
 #include "load/background_load.h"
 #include "ptycho/pipeline/live_scan.h"
+#include "scan/preview_lag.h"
 #include "scan/run_conditions.h"
 #include "scan/senders.h"
 #include "scan/speed_replay.h"
@@ -39,6 +40,7 @@ struct ScanMeasurement {
   std::optional<ScanResult> result;  ///< Its times start at scheduled_end_time.
   std::optional<double> scan_to_file_seconds;
   std::vector<AttemptMeasurement> attempts;
+  std::vector<TimedPreview> previews;  ///< Of the live schedule.
   std::optional<uint32_t> killed_worker_id;
   std::vector<ReplayedWorker> replayed_workers;  ///< With a speed trace.
   uint64_t stored_checksum = 0;  ///< Without a result: as in pregenerate_frames, of the stored frames.

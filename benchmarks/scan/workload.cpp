@@ -16,6 +16,7 @@ struct PresetDefinition {
 
 constexpr double kPipelineScanSizes[] = {1.0, 0.7, 1.3, 0.8, 1.2, 0.6, 1.4, 0.9, 1.1, 1.05};
 constexpr double kWideProbeScale = 2.5;
+constexpr double kLongScanSeconds = 180;
 constexpr uint32_t kMinimumWorkerCount = 7;
 /// Preset::kPinned is this part of Preset::kFacility, with the same number of slots for each core.
 constexpr double kPinnedScale = 1.0 / 16;
@@ -35,6 +36,14 @@ PresetDefinition get_preset_definition(Preset preset) {
             2e9,
             400,
             1400};
+  }
+  if (preset == Preset::kLong) {
+    return {{.frame_count = 675'000, .detector_shape = {256, 256}, .probe_size = 256, .object_size = 6000},
+            0.49152e9,
+            100,
+            350,
+            8,
+            8};
   }
   if (preset == Preset::kWide) {
     // The positions are 65 pixels apart, so the probe must be wider for neighbouring frames to overlap.
@@ -68,6 +77,16 @@ uint32_t scale_count(uint64_t count, double factor) {
 SimulationOptions scale_scan(SimulationOptions scan, double factor) {
   scan.frame_count = scale_count(scan.frame_count, factor);
   scan.object_size = scan.probe_size + scale_count(scan.object_size - scan.probe_size, std::sqrt(factor));
+  return scan;
+}
+
+/// Keeps the distance between positions. With the data rate multiplied by `line_factor`, a line takes as long
+/// as before.
+SimulationOptions scale_long_scan(SimulationOptions scan, double line_factor, double duration_factor) {
+  const uint32_t extent = scan.object_size - scan.probe_size;
+  scan.frame_count = scale_count(scan.frame_count, line_factor * duration_factor);
+  scan.object_size = scan.probe_size + scale_count(extent, line_factor);
+  scan.object_height = scan.probe_size + scale_count(extent, duration_factor);
   return scan;
 }
 
@@ -105,10 +124,14 @@ Workload make_workload(const WorkloadOptions& options) {
   const bool is_pinned = options.preset == Preset::kPinned;
   const double scale = options.scale * (is_pinned ? kPinnedScale : 1);
   const uint32_t gang_worker_count = scale_count(preset.gang_worker_count, scale);
-  SimulationOptions simulation = scale_scan(preset.simulation, scale);
+  const bool is_long = options.preset == Preset::kLong;
+  SimulationOptions simulation =
+      is_long ? scale_long_scan(preset.simulation, scale,
+                                options.scan_seconds.value_or(kLongScanSeconds) / kLongScanSeconds)
+              : scale_scan(preset.simulation, scale);
   Workload workload{
       .frame_size_bytes = simulation.detector_shape.pixel_count() * sizeof(uint16_t),
-      .compresses_frames = options.compresses_frames,
+      .compresses_frames = options.compresses_frames || is_long,
       .socket_type = options.socket_type,
       .maximum_socket_count = options.maximum_socket_count.value_or(preset.maximum_socket_count),
       .worker_count = is_pinned ? gang_worker_count + kPinnedSpareWorkerCount
@@ -136,6 +159,7 @@ Workload make_workload(const WorkloadOptions& options) {
 
   ReconstructionParameters& parameters = workload.reconstruction.parameters;
   parameters.geometry.crop_size = simulation.probe_size;
+  if (is_long && !options.has_schedule) parameters.solver.window.schedule = ScheduleKind::kLive;
   if (parameters.rank_count == 0) parameters.rank_count = gang_worker_count * workload.slots_per_worker;
   return workload;
 }

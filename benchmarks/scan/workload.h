@@ -7,7 +7,7 @@
 
 namespace lockstep::ptycho {
 
-enum class Preset : uint8_t { kSmall, kHost, kFacility, kPinned, kWide };
+enum class Preset : uint8_t { kSmall, kHost, kFacility, kPinned, kWide, kLong };
 
 enum class Variant : uint8_t {
   kNone,
@@ -31,6 +31,7 @@ struct WorkloadOptions {
   Variant variant = Variant::kNone;
   uint64_t seed = 1;
   double scale = 1;  ///< Multiplies the frames, the image's area, the ranks, the workers and the data rate.
+  std::optional<double> scan_seconds;  ///< Of Preset::kLong, whose lines then keep their length.
   std::optional<uint64_t> frame_count;
   std::optional<uint32_t> object_size;
   std::optional<double> gigabytes_per_second;
@@ -46,6 +47,7 @@ struct WorkloadOptions {
   /// / 2.
   Duration scan_period = std::chrono::milliseconds(10'700);
   ReconstructionOptions reconstruction;
+  bool has_schedule = false;  ///< Whether `reconstruction` has the user's schedule instead of the default.
 };
 
 /// Trivially copyable.

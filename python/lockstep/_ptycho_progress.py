@@ -11,7 +11,7 @@ from .errors import NotFoundError
 
 @dataclass
 class ScanProgress:
-    """The images are previews of at most 256 x 256 values from 0 to 255, and None until the first exists."""
+    """The images are previews of at most 65,536 values from 0 to 255, and None until the first exists."""
 
     scan_name: str
     state: str  # As in `lockstep pipeline status`.

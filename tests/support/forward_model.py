@@ -24,6 +24,7 @@ class ModelScan:
     frames: np.ndarray
     positions: np.ndarray  # (row, column) in object pixels.
     given_probe: np.ndarray | None
+    sample: np.ndarray | None = None
 
 
 def blur_image(image, sigma):
@@ -78,12 +79,13 @@ def make_probe(beam, defocus_factor):
     return np.fft.fftshift(np.fft.ifft2(pupil * np.exp(-27j * np.pi * defocus_factor * frequency**2)))
 
 
-def make_scan(seed, **overrides):
-    """`overrides` replace random choices from CHOICES."""
+def make_scan(seed, positions=None, empty_row_count=0, **overrides):
+    """`overrides` replace random choices from CHOICES. The sample begins after `empty_row_count` rows."""
     generator = np.random.default_rng(seed)
     settings = {name: values[generator.integers(len(values))] for name, values in CHOICES.items()} | overrides
-    positions = make_positions(settings["path"], generator)
+    positions = make_positions(settings["path"], generator) if positions is None else positions
     sample = make_sample(settings["sample"], settings["phase"], int(positions.max()) + SIDE + 1, generator)
+    sample[:empty_row_count] = sample.mean()
     spectrum = np.fft.fft2(make_probe(settings["beam"], 1), norm="ortho")
     spectrum *= np.sqrt(settings["photon_count"]) / np.linalg.norm(spectrum)
     probes = np.fft.ifft2(
@@ -93,10 +95,11 @@ def make_scan(seed, **overrides):
     intensities = np.fft.fftshift(abs(np.fft.fft2(probes * patches, norm="ortho")) ** 2, (1, 2))
     factor = settings["defocus_factor"]
     given_probe = None if factor is None else make_probe(settings["beam"], factor)
-    return ModelScan(settings, generator.poisson(intensities).astype(np.uint32), positions, given_probe)
+    frames = generator.poisson(intensities).astype(np.uint32)
+    return ModelScan(settings, frames, positions, given_probe, sample)
 
 
-def reconstruct_scan(cluster, scan, directory, *options):
+def reconstruct_scan(cluster, scan, directory, *options, rank_count=1):
     """Return the report of `lockstep reconstruct`, which writes result.h5 in `directory`."""
     pixel_size = WAVELENGTH * DISTANCE / (SIDE * DETECTOR_PIXEL_SIZE)
     with h5py.File(directory / "scan.cxi", "w") as file:
@@ -110,5 +113,5 @@ def reconstruct_scan(cluster, scan, directory, *options):
     if scan.given_probe is not None:
         np.save(directory / "probe.npy", scan.given_probe)
         options += ("--probe", directory / "probe.npy")
-    arguments = ["--ranks", 1, "--checkpoint-interval", 0, "--output", directory / "result.h5", *options]
-    return cluster.run_json("reconstruct", directory / "scan.cxi", *arguments)
+    arguments = ["--ranks", rank_count, "--checkpoint-interval", 0, "--output", directory / "result.h5"]
+    return cluster.run_json("reconstruct", directory / "scan.cxi", *arguments, *options)

@@ -222,7 +222,8 @@ Result<ScanResult> write_live_results(const GlobalOptions& global, const std::fi
     const bool is_provisional = mark_if_provisional(current, result);
     LOCKSTEP_RETURN_IF_ERROR(write_result_files(path, result, global.command_line));
     if (!is_provisional) return result;
-    LOCKSTEP_ASSIGN_OR_RETURN(const bool has_next_version, wait_for_next_version(client, scan, progress));
+    LOCKSTEP_ASSIGN_OR_RETURN(const bool has_next_version,
+                              wait_for_next_version(client, scan, result.solution, progress));
     if (has_next_version) continue;
     if (scan.is_provisional) return result;
     result.warnings = collect_warnings(result.scan, result.solution);

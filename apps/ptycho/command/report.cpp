@@ -63,6 +63,9 @@ Report make_scan_report(const ScanResult& result) {
                    {"probe_interval", schedule->probe_interval},
                    {"probe_delay", schedule->probe_delay}});
   }
+  const std::optional<WindowSummary>& window = result.solution.window;
+  report["schedule"] = get_schedule_kind_name(window ? ScheduleKind::kLive : ScheduleKind::kBatch);
+  if (window) report["window_frames"] = window->frame_count;
   report["warnings"] = result.warnings;
   return report;
 }

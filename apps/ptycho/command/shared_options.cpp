@@ -123,6 +123,14 @@ void add_solver_options(CLI::App& command, ReconstructionOptions& options) {
   add_resource_options(command, options.parameters.rank_resources);
   command.add_option("--rounds", solver.round_count, "The number of rounds")
       ->check(CLI::Range(1u, kMaximumRoundCount));
+  add_choice_option(command, "--schedule", solver.window.schedule,
+                    {{"batch", ScheduleKind::kBatch}, {"live", ScheduleKind::kLive}},
+                    "Whether the rounds use all frames after the scan, or a sliding window during it");
+  command
+      .add_option("--window-frames", solver.window.frame_count,
+                  "The frames in that window; the default is three probe widths of the scan")
+      ->check(CLI::Range(kMinimumWindowFrameCount, kMaximumWindowFrameCount))
+      ->default_str("");
   command.add_option("--checkpoint-interval", solver.checkpoint_interval,
                      "In rounds; 0 disables checkpoints");
   add_choice_option(command, "--allreduce", solver.allreduce_mode,

@@ -313,7 +313,7 @@ bool Controller::advance_scan(Entry& entry, ScanContext context) {
     return report.follows_failure || (report.is_capturing && !gateway.second.is_reachable());
   };
   if (!scan.is_sealing() && std::ranges::any_of(gateways_, shows_failure)) scan.set_gateway_failure();
-  if (entry.input.has_late_part() || status.has_outdated_geometry) {
+  if (entry.input.has_late_part() || status.has_outdated_geometry || status.has_late_frames()) {
     scan.set_provisional(true);
     // Each start message of a backlog is nearer to all later scans, which need only the last one.
     const auto has_backlog = [&](const auto& gateway) {

@@ -2,7 +2,13 @@
 
 #include <charconv>
 
+#include "ptycho/records/output_records.h"
+
 namespace lockstep::ptycho {
+
+bool ScanStatus::has_late_frames() const {  // The job of a later version reads a sealed stream.
+  return version == 1 && result.frame_counts.rejected_by_reason.contains(std::string(kLateReason));
+}
 
 std::string ScanStatus::get_stream_name() const { return make_version_name(name, version); }
 

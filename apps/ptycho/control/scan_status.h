@@ -142,6 +142,8 @@ struct ScanStatus {
   bool is_archived() const { return archive.version == version; }
   /// Returns whether this version has no running steps.
   bool is_finished() const { return step_state >= StepState::kAwaitingRetry; }
+  /// Returns whether the live schedule has rejected frames that arrived after their block had closed.
+  bool has_late_frames() const;
   bool is_pairing_decided() const { return pairing_state != PairingState::kUndecided; }
   /// Returns whether the controller has tried to reconstruct the scan.
   bool is_selected() const { return job_id != JobId() || !error.empty(); }

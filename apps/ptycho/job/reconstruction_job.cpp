@@ -9,6 +9,7 @@
 #include "ptycho/formats/files/probe_file.h"
 #include "ptycho/formats/input_error.h"
 #include "ptycho/job/rank_range.h"
+#include "ptycho/records/frame_ranges.h"
 #include "ptycho/records/input_records.h"
 #include "ptycho/records/scan_plan.h"
 #include "ptycho/stages/beam_stages.h"
@@ -17,6 +18,9 @@
 
 namespace lockstep::ptycho {
 namespace {
+
+/// Filtering a frame costs about as much as two of its 300 updates.
+constexpr uint32_t kRanksPerFilterSlot = 64;
 
 Result<FilterPlan> make_filter_plan(const ScanDescription& description, const ReconstructionOptions& options,
                                     uint32_t rank_count) {
@@ -29,6 +33,8 @@ Result<FilterPlan> make_filter_plan(const ScanDescription& description, const Re
   std::vector<Position> known_positions = plan.positions;
   std::erase_if(known_positions, [](Position position) { return std::isnan(position.row); });
   LOCKSTEP_RETURN_IF_ERROR(check_positions(known_positions, plan.geometry));
+  plan.partitions_by_index =
+      options.parameters.solver.window.schedule == ScheduleKind::kLive && !known_positions.empty();
   plan.grid = make_tile_grid(known_positions, rank_count);
   return plan;
 }
@@ -41,6 +47,11 @@ Result<std::optional<Probe>> select_initial_probe(const std::filesystem::path& p
   return make_input_error("the probe in {} is {} x {}, but a cropped frame is {} x {}; see --crop",
                           probe_path.native(), probe.shape.height, probe.shape.width, frame_shape.height,
                           frame_shape.width);
+}
+
+bool needs_beam_search(const FilterPlan& plan, const ReconstructionOptions& options) {
+  return !options.parameters.geometry.beam_center &&
+         (!plan.metadata.beam_center || plan.metadata.is_beam_center_inferred);
 }
 
 /// Returns the stage whose output is the beam centre. It ends after the scan, which therefore delays the
@@ -58,10 +69,11 @@ Result<StageIndex> add_filter_stages(Job& job, const StoredScan& scan, const Fil
                                      const ReconstructionOptions& options, Program program) {
   program.files[kFilterPlanFileName] = encode_filter_plan(plan);
   std::vector<Input> inputs{{StreamSource{scan.get_name()}}};
-  if (!options.parameters.geometry.beam_center &&
-      (!plan.metadata.beam_center || plan.metadata.is_beam_center_inferred))
+  if (needs_beam_search(plan, options))
     inputs.push_back({.source = add_beam_stages(job, scan, program), .is_broadcast = true});
-  const uint32_t partition_count = ScanPlan{.grid = plan.grid}.get_partition_count();
+  const uint32_t partition_count = plan.partitions_by_index
+                                       ? FrameRanges(plan.positions.size()).get_partition_count()
+                                       : ScanPlan{.grid = plan.grid}.get_partition_count();
   const bool has_positions = !plan.positions.empty();
   LOCKSTEP_ASSIGN_OR_RETURN(
       Stage filter_stage,
@@ -122,7 +134,8 @@ Status check_position_count(const ScanDescription& description) {
 
 Result<ReconstructionJob> make_reconstruction_job(Client& client, const StoredScan& scan,
                                                   const ScanDescription& description,
-                                                  const ReconstructionOptions& options, bool defers_probe) {
+                                                  const ReconstructionOptions& options, bool defers_probe,
+                                                  uint32_t open_socket_count) {
   RankRange ranks{.maximum = options.parameters.rank_count};
   if (ranks.maximum == 0) {
     LOCKSTEP_ASSIGN_OR_RETURN(const ClusterInfo cluster, client.get_cluster());
@@ -142,7 +155,11 @@ Result<ReconstructionJob> make_reconstruction_job(Client& client, const StoredSc
     parameters.normalized_defocus =
         normalize_defocus(*defocus, geometry.wavelength, geometry.object_pixel_width);
   }
+  const bool is_live = plan.partitions_by_index;
+  if (is_live && !needs_beam_search(plan, options)) parameters.window.open_socket_count = open_socket_count;
   LOCKSTEP_RETURN_IF_ERROR(validate_solver_parameters(parameters));
+  if (parameters.window.schedule == ScheduleKind::kLive && options.user_code.has_solver())
+    return make_input_error("--schedule live needs Lockstep's own solver");
 
   const Program program{.executable = options.solver_program};
   Job job{.name = make_reconstruction_job_name(scan.get_name()),
@@ -154,7 +171,7 @@ Result<ReconstructionJob> make_reconstruction_job(Client& client, const StoredSc
   if (probe) probe_records.partitions[0].push_back(encode_probe_record(*probe));
   const ScanPlan scan_plan{geometry.frame_shape, plan.grid, defers_probe, plan.positions};
   std::vector<Input> inputs{
-      {.source = tiles, .is_batched = true},
+      {.source = tiles, .is_batched = !is_live || parameters.window.open_socket_count > 0},
       {.source = std::move(probe_records), .is_broadcast = true},
       {.source = UploadedDataset{{{encode_scan_plan(scan_plan)}}}, .is_broadcast = true}};
   job.add_stage({.kind = StageKind::kGang,
@@ -168,7 +185,8 @@ Result<ReconstructionJob> make_reconstruction_job(Client& client, const StoredSc
                  .minimum_rank_count = std::min(options.parameters.minimum_rank_count, rank_count),
                  .replaces_stragglers = parameters.checkpoint_interval > 0,
                  .rank_resources = options.parameters.rank_resources,
-                 .defers_slots = true});
+                 .defers_slots = !is_live,
+                 .producer_slot_count = 1 + rank_count / kRanksPerFilterSlot});
   Stage& solver = job.stages.back();
   if (ranks.minimum > 0) {
     solver.minimum_initial_rank_count =

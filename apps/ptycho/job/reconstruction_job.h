@@ -49,10 +49,10 @@ Status check_position_count(const ScanDescription& description);
 
 /// The job runs while the scan is written. If `description` has no translations, the job reads them from the
 /// scan's description once that is sealed. With `defers_probe`, the caller replaces the probe's input by a
-/// stream.
+/// stream. `open_socket_count` sockets are still writing the scan, during which the live schedule then runs.
 Result<ReconstructionJob> make_reconstruction_job(Client& client, const StoredScan& scan,
                                                   const ScanDescription& description,
                                                   const ReconstructionOptions& options,
-                                                  bool defers_probe = false);
+                                                  bool defers_probe = false, uint32_t open_socket_count = 0);
 
 }  // namespace lockstep::ptycho

@@ -95,12 +95,14 @@ Status check_result_paths(const std::filesystem::path& path) {
 Status write_result_files(const std::filesystem::path& path, const ScanResult& result,
                           const std::string& command, const std::filesystem::path& picture_path,
                           const Settings& further_settings) {
-  ResultProvenance provenance{command,
-                              {{"source", result.scan.source},
-                               {"job_id", std::to_string(result.scan.job_id.value)},
-                               {"round_count", std::to_string(result.solution.error_history.size())}},
-                              result.warnings,
-                              result.scan.user_metadata};
+  const std::optional<WindowSummary>& window = result.solution.window;
+  ResultProvenance provenance{
+      command,
+      {{"source", result.scan.source},
+       {"job_id", std::to_string(result.scan.job_id.value)},
+       {"round_count", std::to_string(window ? window->update_count : result.solution.error_history.size())}},
+      result.warnings,
+      result.scan.user_metadata};
   provenance.configuration.insert(result.scan.settings.begin(), result.scan.settings.end());
   provenance.configuration.insert(further_settings.begin(), further_settings.end());
   if (const std::optional<SeriesId>& series = result.scan.series) {

@@ -170,14 +170,16 @@ Result<LiveScan> receive_live_scan(Client& client, PipelineOptions options) {
   return status;
 }
 
-Result<bool> wait_for_next_version(Client& client, ScanStatus& scan, ProgressLine& progress,
-                                   Duration timeout) {
+Result<bool> wait_for_next_version(Client& client, ScanStatus& scan, const SolverResult& result,
+                                   ProgressLine& progress, Duration timeout) {
   const uint32_t version = scan.version;
+  // The controller learns of them only when it has read the result too.
+  const bool has_late_frames = result.count_late_frames() > 0;
   const TimePoint deadline = Clock::now() + timeout;
   LOCKSTEP_RETURN_IF_ERROR(wait_until([&]() -> Result<bool> {
     LOCKSTEP_ASSIGN_OR_RETURN(scan, read_scan_status(client, scan.name));
     if (scan.version > version) return scan.is_submitted() || scan.is_finished();
-    if (!scan.is_provisional || Clock::now() > deadline) return true;
+    if (!(scan.is_provisional || has_late_frames) || Clock::now() > deadline) return true;
     progress.show_text("waiting for a gateway that may hold further frames");
     return false;
   }));

@@ -18,9 +18,9 @@ struct LiveScan {
 Result<LiveScan> receive_live_scan(Client& client, PipelineOptions options);
 
 /// Waits at most `timeout` while the scan is provisional. Returns whether `scan` now describes a later
-/// version that has a job or has failed.
-Result<bool> wait_for_next_version(Client& client, ScanStatus& scan, ProgressLine& progress,
-                                   Duration timeout = kNextVersionTimeout);
+/// version that has a job or has failed. `result` is that of the current version.
+Result<bool> wait_for_next_version(Client& client, ScanStatus& scan, const SolverResult& result,
+                                   ProgressLine& progress, Duration timeout = kNextVersionTimeout);
 
 /// Deletes the state of that pipeline, but not its scan, if its services end within a few seconds. Call it
 /// after the scan's job has ended.

@@ -318,6 +318,13 @@ Result<ScanResult> read_saved_result(Client& client, const ScanStatus& status) {
 bool mark_if_provisional(const ScanStatus& status, ScanResult& result) {
   const bool is_outdated = status.job_id != result.scan.job_id;
   const FrameAccounting& frames = result.solution.frame_accounting;
+  if (const size_t late_count = result.solution.count_late_frames(); late_count > 0) {
+    result.warnings.push_back(
+        fmt::format("the result is provisional: {} frames arrived after the window had passed them, so the "
+                    "scan is solved again",
+                    late_count));
+    return true;
+  }
   if (!(status.is_provisional || is_outdated) ||
       (frames.missing_indices.empty() && !frames.rejected_indices.contains("no_position")))
     return false;

@@ -234,7 +234,8 @@ Status ScanOperations::submit_job(const Operation& operation, Outcome& outcome) 
   std::unique_lock lock(get_hdf5_mutex());
   LOCKSTEP_ASSIGN_OR_RETURN(
       ReconstructionJob reconstruction,
-      make_reconstruction_job(client_, scan, description, options->reconstruction, options->reuses_probe));
+      make_reconstruction_job(client_, scan, description, options->reconstruction, options->reuses_probe,
+                              stream.is_sealed ? 0 : options->get_socket_count()));
   lock.unlock();
   for (const std::string key : kMetadataSettingKeys) {
     if (!description.assumed_metadata || options->reconstruction.settings.contains(key)) continue;
@@ -251,8 +252,11 @@ Status ScanOperations::submit_job(const Operation& operation, Outcome& outcome) 
   Stage& solver = reconstruction.job.stages.back();
   solver.saved_name = scan.get_result_name();
   solver.permits_repartitioning = true;
-  // The gang loads at once, but takes its slots only after start_solver has sealed this input.
-  const Input probe{.source = StreamSource{scan.get_probe_name()}, .is_broadcast = true, .is_batched = true};
+  // The gang loads at once, but takes its slots only after start_solver has sealed this input. That of the
+  // live schedule starts only then.
+  solver.defers_reservation = !solver.defers_slots;
+  const Input probe{
+      .source = StreamSource{scan.get_probe_name()}, .is_broadcast = true, .is_batched = solver.defers_slots};
   (options->reuses_probe ? solver.inputs[kProbeInputIndex] : solver.inputs.emplace_back()) = probe;
   LOCKSTEP_ASSIGN_OR_RETURN(outcome.job_id, client_.submit_job(reconstruction.job));
   LOCKSTEP_ASSIGN_OR_RETURN(const bool is_aborted, is_scan_aborted(client_, operation.scan.name));

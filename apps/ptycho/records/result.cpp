@@ -223,6 +223,11 @@ class ResultAssembler {
 
 }  // namespace
 
+size_t SolverResult::count_late_frames() const {
+  const auto late = frame_accounting.rejected_indices.find(std::string(kLateReason));
+  return window && late != frame_accounting.rejected_indices.end() ? late->second.size() : 0;
+}
+
 PhaseSign classify_phase_sign(std::optional<double> absorption_correlation) {
   if (!absorption_correlation) return PhaseSign::kGiven;
   if (std::abs(*absorption_correlation) < kMinimumAbsorptionCorrelation) return PhaseSign::kUndetermined;

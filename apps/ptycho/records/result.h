@@ -93,6 +93,9 @@ struct SolverResult {
   std::optional<ModelSummary> model;
   std::optional<ScheduleSummary> schedule;  ///< Empty for a user's solver.
   std::optional<WindowSummary> window;      ///< Empty for the batch schedule.
+
+  /// Returns the number of frames that arrived after the live schedule's window had passed them.
+  size_t count_late_frames() const;
 };
 
 /// Reads all output records of the solver stage. Frames below `expected_frame_count` without a record are

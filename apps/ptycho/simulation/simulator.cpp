@@ -42,6 +42,13 @@ Status validate_options(const SimulationOptions& options) {
       validate_range("probe_size", options.probe_size, 1, std::min({height, width, kMaximumFrameSide})));
   LOCKSTEP_RETURN_IF_ERROR(
       validate_range("object_size", options.object_size, options.probe_size, kMaximumImageSide));
+  if (options.object_height) {
+    if (options.object != SimulatedObject::kNoise || options.pattern != ScanPattern::kRaster)
+      return {ErrorCode::kInvalidArgument, "object_height needs a raster over the noise object"};
+    LOCKSTEP_RETURN_IF_ERROR(
+        validate_range("object_height", *options.object_height, options.probe_size,
+                       std::floor(static_cast<double>(kMaximumObjectPixelCount) / options.object_size)));
+  }
   LOCKSTEP_RETURN_IF_ERROR(validate_range("signal_count", options.signal_count, 0, kMaximumMeanCount));
   LOCKSTEP_RETURN_IF_ERROR(
       validate_range("background_count", options.background_count, 0, kMaximumMeanCount));
@@ -52,12 +59,12 @@ Status validate_options(const SimulationOptions& options) {
   return validate_range("masked_pixel_fraction", options.masked_pixel_fraction, 0, 1);
 }
 
-/// Returns normal noise of `size` x `size`, convolved with a Gaussian.
-std::vector<float> make_smooth_noise(uint64_t seed, size_t size) {
+/// Returns normal noise of `height` x `size`, convolved with a Gaussian.
+std::vector<float> make_smooth_noise(uint64_t seed, size_t height, size_t size) {
   constexpr int kRadius = static_cast<int>(4 * kPhaseSmoothingSigmaPixels);
   constexpr size_t kBlockSize = 16;
   const size_t padded_size = size + 2 * kRadius;
-  std::vector<float> values(padded_size * (padded_size + 1) + 2 * kBlockSize);
+  std::vector<float> values(padded_size * (height + 2 * kRadius + 1) + 2 * kBlockSize);
   RandomGenerator random(seed, kObjectStream);
   for (float& value : values) value = static_cast<float>(random.draw_normal());
   std::vector<float> weights;
@@ -66,7 +73,7 @@ std::vector<float> make_smooth_noise(uint64_t seed, size_t size) {
   }
   // Each output depends only on later elements, so both passes work in place.
   for (const size_t stride : {padded_size, size_t{1}}) {
-    for (size_t start = 0; start < size * padded_size; start += kBlockSize) {
+    for (size_t start = 0; start < height * padded_size; start += kBlockSize) {
       float sums[kBlockSize] = {};
       for (size_t tap = 0; tap < weights.size(); ++tap) {
         const float* input = &values[start + tap * stride];
@@ -75,17 +82,19 @@ std::vector<float> make_smooth_noise(uint64_t seed, size_t size) {
       std::ranges::copy(sums, &values[start]);
     }
   }
-  for (size_t row = 1; row < size; ++row) std::copy_n(&values[row * padded_size], size, &values[row * size]);
-  values.resize(size * size);
+  for (size_t row = 1; row < height; ++row)
+    std::copy_n(&values[row * padded_size], size, &values[row * size]);
+  values.resize(height * size);
   return values;
 }
 
 ComplexImage make_noise_object(const SimulationOptions& options) {
-  const std::vector<float> noise = make_smooth_noise(options.seed, options.object_size);
+  const uint32_t height = options.object_height.value_or(options.object_size);
+  const std::vector<float> noise = make_smooth_noise(options.seed, height, options.object_size);
   double square_sum = 0;
   for (const float value : noise) square_sum += value * value;
   const auto scale = static_cast<float>(kPhaseRmsRadians / std::sqrt(square_sum / noise.size()));
-  ComplexImage object{options.object_size, options.object_size, std::vector<Complex>(noise.size())};
+  ComplexImage object{height, options.object_size, std::vector<Complex>(noise.size())};
   std::ranges::transform(noise, object.values.begin(),
                          [&](float value) { return std::polar(1.0f, scale * value); });
   return object;
@@ -139,10 +148,14 @@ Probe make_probe(const SimulationOptions& options, double curvature) {
 /// The raster's lines have equal frame counts, up to rounding, so that it fills the object. Positions are
 /// clamped to the object, which therefore is the bounding box of the frames.
 std::vector<Position> make_raster_positions(const SimulationOptions& options) {
-  const double extent = options.object_size - options.probe_size;
-  const auto line_count = static_cast<uint64_t>(std::llround(std::sqrt(options.frame_count)));
+  const double width = options.object_size - options.probe_size;
+  const double height = options.object_height.value_or(options.object_size) - options.probe_size;
+  const double aspect_ratio = options.object_height ? height / std::max(width, 1.0) : 1;
+  const auto line_count =
+      std::clamp<uint64_t>(std::llround(std::sqrt(static_cast<double>(options.frame_count) * aspect_ratio)),
+                           1, options.frame_count);
   RandomGenerator random(options.position_seed.value_or(options.seed), kPositionStream);
-  const auto draw_coordinate = [&](uint64_t index, uint64_t count) {
+  const auto draw_coordinate = [&](uint64_t index, uint64_t count, double extent) {
     const double jitter = kJitterFraction * (2 * random.draw_uniform() - 1);
     return std::clamp(std::round((index + jitter) * extent / std::max<uint64_t>(count - 1, 1)), 0.0, extent);
   };
@@ -150,7 +163,7 @@ std::vector<Position> make_raster_positions(const SimulationOptions& options) {
   for (uint64_t line = 0; line < line_count; ++line) {
     const uint64_t count = options.frame_count * (line + 1) / line_count - positions.size();
     for (uint64_t index = 0; index < count; ++index) {
-      positions.push_back({draw_coordinate(line, line_count), draw_coordinate(index, count)});
+      positions.push_back({draw_coordinate(line, line_count, height), draw_coordinate(index, count, width)});
     }
   }
   return positions;

@@ -28,6 +28,8 @@ struct SimulationOptions {
   FrameShape detector_shape{256, 256};  ///< The beam is at (height / 2, width / 2).
   uint32_t probe_size = 128;            ///< The side of the centred crop that contains the signal.
   uint32_t object_size = 900;
+  /// Replaces `object_size` across the lines of a raster over the noise object.
+  std::optional<uint32_t> object_height;
   double signal_count = 460'000;   ///< The mean number of photons per frame.
   double background_count = 0.01;  ///< The mean per pixel.
   double defect_fraction = 0.01;   ///< The fraction of the frames with each FrameDefect.

@@ -5,5 +5,5 @@ add_subdirectory(fft)
 add_subdirectory(kernel)
 
 lockstep_add_library(lockstep_ptycho_solver lockstep_ptycho_kernel lockstep_collectives
-                     DIRECTORIES input model recovery rounds screening)
+                     DIRECTORIES input live model recovery rounds screening)
 target_compile_options(lockstep_ptycho_solver PRIVATE -ffp-contract=off ${vectorization_options})

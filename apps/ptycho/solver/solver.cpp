@@ -1,5 +1,6 @@
 #include "ptycho/solver/solver.h"
 
+#include "ptycho/solver/live/live_solver.h"
 #include "ptycho/solver/model/model_review.h"
 #include "ptycho/solver/model/starting_point.h"
 #include "ptycho/solver/node_cores.h"
@@ -26,7 +27,9 @@ struct SolverInput : LoadedScan {
   }
 };
 
-Result<SolverInput> load_input(Gang& gang, const SolverParameters& parameters) {
+/// `plan` is from run_live_schedule, which has restored the output of any checkpoint.
+Result<SolverInput> load_input(Gang& gang, const SolverParameters& parameters,
+                               const std::optional<ScanPlan>& plan) {
   LOCKSTEP_ASSIGN_OR_RETURN(std::optional<ResumedScan> resumed, resume_scan(gang));
   if (resumed) {
     gang.end_phase("retained input");
@@ -38,7 +41,9 @@ Result<SolverInput> load_input(Gang& gang, const SolverParameters& parameters) {
                        std::move(resumed->layout),
                        std::move(resumed->transport)};
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(LoadedScan scan, load_scan(gang, /*shares_frames=*/true));
+  LOCKSTEP_ASSIGN_OR_RETURN(LoadedScan scan,
+                            plan ? load_scan(gang, *plan, /*shares_frames=*/true, gang.restored_round() > 0)
+                                 : load_scan(gang, /*shares_frames=*/true));
   gang.end_phase("input");
   SolverInput input{std::move(scan), parameters};
   LOCKSTEP_ASSIGN_OR_RETURN(input.pending_statistics,
@@ -86,7 +91,12 @@ Result<std::optional<StartingPoint>> reconstruct_scan(Gang& gang, SolverInput& i
 Status run_solver(Gang& gang) {
   PhaseTimer timer;
   LOCKSTEP_ASSIGN_OR_RETURN(const SolverParameters parameters, decode_solver_parameters(gang.parameters()));
-  LOCKSTEP_ASSIGN_OR_RETURN(SolverInput input, load_input(gang, parameters));
+  std::optional<ScanPlan> plan;
+  if (parameters.window.schedule == ScheduleKind::kLive) {
+    LOCKSTEP_ASSIGN_OR_RETURN(plan, run_live_schedule(gang, parameters, timer));
+    if (!plan) return {};
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(SolverInput input, load_input(gang, parameters, plan));
   timer.end_phase("input");
   if (input.given.mode_count == 0) LOCKSTEP_RETURN_IF_ERROR(input.wait_for_statistics());
   LOCKSTEP_ASSIGN_OR_RETURN(

@@ -4,6 +4,7 @@
 #include <fstream>
 #include <sstream>
 
+#include "ptycho/records/frame_ranges.h"
 #include "ptycho/records/input_records.h"
 #include "ptycho/records/serialization.h"
 #include "ptycho/stages/frame_cropper.h"
@@ -15,17 +16,19 @@ namespace {
 /// Gives the solver's input `record` its position, and writes it to the partition of that position.
 Status write_to_tile(Task& task, const FilterPlan& plan, std::string& record) {
   LOCKSTEP_ASSIGN_OR_RETURN(const InputRecord parsed, parse_input_record(to_bytes(record)));
-  const uint32_t last_partition_index = plan.grid.get_partition_count();
-  if (parsed.kind == InputRecordKind::kBeamCenter)
-    return task.write_record(last_partition_index, to_bytes(record));
-  if (parsed.frame_index >= plan.positions.size() || std::isnan(plan.positions[parsed.frame_index].row)) {
+  uint32_t partition_index = plan.grid.get_partition_count();
+  const bool has_position =
+      parsed.frame_index < plan.positions.size() && !std::isnan(plan.positions[parsed.frame_index].row);
+  if (!has_position && parsed.kind != InputRecordKind::kBeamCenter) {
     record = encode_rejection_record(parsed.frame_index, "no_position");
   } else if (parsed.is_frame()) {
     const Position position = plan.positions[parsed.frame_index];
     set_frame_record_position(position, record);
-    return task.write_record(plan.grid.get_partition_index(position), to_bytes(record));
+    partition_index = plan.grid.get_partition_index(position);
   }
-  return task.write_record(last_partition_index, to_bytes(record));
+  if (plan.partitions_by_index)
+    partition_index = FrameRanges(plan.positions.size()).get_partition_index(parsed.frame_index);
+  return task.write_record(partition_index, to_bytes(record));
 }
 
 Status write_filtered_record(Task& task, const FilterPlan& plan, std::string& record) {
@@ -46,7 +49,7 @@ Status apply_found_beam_center(Task& task, FilterPlan& plan) {
 std::string encode_filter_plan(const FilterPlan& plan) {
   std::string content;
   FieldWriter writer(content);
-  writer.write_values(plan.geometry, plan.options, plan.grid);
+  writer.write_values(plan.geometry, plan.options, plan.grid, plan.partitions_by_index);
   writer.write_array(plan.positions);
   return content + encode_scan_metadata(plan.metadata);
 }
@@ -57,7 +60,7 @@ Result<FilterPlan> read_filter_plan() {
   if (!(content << std::ifstream(path).rdbuf())) return make_errno_error("cannot read " + path.native());
   FilterPlan plan;
   FieldReader reader(to_bytes(content.view()));
-  reader.read_values(plan.geometry, plan.options, plan.grid);
+  reader.read_values(plan.geometry, plan.options, plan.grid, plan.partitions_by_index);
   reader.read_array(plan.positions);
   LOCKSTEP_RETURN_IF_ERROR(reader.get_status("filter plan"));
   LOCKSTEP_ASSIGN_OR_RETURN(plan.metadata, decode_scan_metadata(reader.get_remaining_bytes()));

@@ -21,6 +21,8 @@ struct FilterPlan {
   FilterOptions options;
   TileGrid grid;
   std::vector<Position> positions;  ///< By frame index. Empty if a join stage follows.
+  /// For the live schedule: the partitions are the FrameRanges of `positions` instead of the tiles of `grid`.
+  bool partitions_by_index = false;
 };
 
 std::string encode_filter_plan(const FilterPlan& plan);

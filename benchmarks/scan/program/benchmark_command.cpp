@@ -11,6 +11,8 @@ namespace lockstep::ptycho {
 namespace {
 
 constexpr double kBytesPerGigabyte = 1e9;
+/// The diameter that has 90% of the intensity.
+constexpr double kSimulatedBeamWidthPixels = 60;
 
 Report make_ingest_report(const Workload& workload, const ScanMeasurement& scan, uint64_t lost_count) {
   const auto raw_bytes = static_cast<double>(scan.stored.frame_count * workload.frame_size_bytes);
@@ -63,6 +65,13 @@ class ScanEvaluator {
     report["gang_worker_count"] = scan.attempts.back().count_workers();
     report["attempts"] = make_attempt_report(scan.attempts);
     report["image_error"] = image_error;
+    if (solution.window) {
+      const PreviewLag lag =
+          measure_preview_lag(scan.previews, solution, simulator.get_positions(),
+                              kSimulatedBeamWidthPixels * simulator.get_options().probe_scale,
+                              scan.scheduled_start_time, scan.scheduled_end_time);
+      report["preview_lag_seconds"] = {{"median", lag.median_seconds}, {"p95", lag.p95_seconds}};
+    }
     report["image_hash"] = fmt::format("{:016x}", hash);
     LOCKSTEP_RETURN_IF_ERROR(verify_scan(simulator, scan, image_error, allows_copies));
     const uint64_t expected_hash = image_hashes_.try_emplace(simulation_index, hash).first->second;
@@ -159,6 +168,8 @@ Status check_run_conditions(const Workload& workload, const RunOptions& options,
 }  // namespace
 
 Status run_benchmark_command(const GlobalOptions& global, BenchmarkOptions options) {
+  if (options.workload.scan_seconds && options.workload.preset != Preset::kLong)
+    return {ErrorCode::kInvalidArgument, "--seconds needs --preset long"};
   const Workload workload = make_workload(options.workload);
   if (const std::optional<uint32_t> index = options.sender_index) {
     const auto sender_count = static_cast<uint32_t>(options.run.sender_hosts.size());
@@ -177,7 +188,9 @@ Status run_benchmark_command(const GlobalOptions& global, BenchmarkOptions optio
     reports[index] = evaluator.evaluate_scan(index, run.scans[index]);
   Report report = reports.size() == 1 ? reports.front() : summarize_pipeline(workload, run.scans, reports);
   if (workload.cores_per_worker > 0) options.limits.core_count = workload.cores_per_worker;
-  if (options.workload.kind == BenchmarkKind::kScan && run.scans.front().result)
+  // The limits count all rounds after the scan's end.
+  if (const auto& result = run.scans.front().result;
+      options.workload.kind == BenchmarkKind::kScan && result && !result->solution.window)
     add_limit_figures(workload, run, options.limits, report);
   add_cluster_figures(workload, run, report);
   report["parameters"] = make_parameter_report(options, workload);

@@ -11,7 +11,8 @@ void add_workload_options(CLI::App& command, WorkloadOptions& options) {
                      {"host", Preset::kHost},
                      {"facility", Preset::kFacility},
                      {"pinned", Preset::kPinned},
-                     {"wide", Preset::kWide}},
+                     {"wide", Preset::kWide},
+                     {"long", Preset::kLong}},
                     "The sizes of the scan, the gang and the cluster");
   add_choice_option(
       command, "--variant", options.variant,
@@ -57,6 +58,10 @@ void add_run_options(CLI::App& command, BenchmarkOptions& options) {
 }
 
 void add_scan_benchmark_options(CLI::App& command, BenchmarkOptions& options) {
+  command
+      .add_option("--seconds", options.workload.scan_seconds,
+                  "Replaces the 180 s of the preset long, with more or fewer lines")
+      ->check(CLI::Range(1.0, 36'000.0));
   command.add_option("--kill-round", options.run.kill_round, "Destroy one worker of the gang at this round")
       ->check(CLI::Range(1u, kMaximumRoundCount));
   command.add_option("--output", options.run.output_path,
@@ -97,6 +102,7 @@ void add_benchmark_options(CLI::App& command, BenchmarkKind kind, BenchmarkOptio
   if (kind == BenchmarkKind::kScan) add_scan_benchmark_options(command, options);
   add_run_options(command, options);
   add_solver_options(command, workload.reconstruction);
+  command.get_option("--schedule")->each([&workload](const std::string&) { workload.has_schedule = true; });
   add_user_code_options(command, workload.reconstruction.user_code);
 }
 

@@ -11,7 +11,7 @@ Report to_report(const std::optional<Value>& value) {
 }  // namespace
 
 Report make_parameter_report(const BenchmarkOptions& options, const Workload& workload) {
-  constexpr const char* kPresetNames[] = {"small", "host", "facility", "pinned", "wide"};
+  constexpr const char* kPresetNames[] = {"small", "host", "facility", "pinned", "wide", "long"};
   constexpr const char* kVariantNames[] = {"none", "wide-probe", "spiral"};
   const SimulationOptions& scan = workload.simulations.front();
   const ReconstructionParameters& job = workload.reconstruction.parameters;
@@ -26,6 +26,7 @@ Report make_parameter_report(const BenchmarkOptions& options, const Workload& wo
           {"detector_width", scan.detector_shape.width},
           {"crop", job.geometry.crop_size},
           {"object_size", scan.object_size},
+          {"object_height", scan.object_height.value_or(scan.object_size)},
           {"signal_count", scan.signal_count},
           {"background_count", scan.background_count},
           {"defect_fraction", scan.defect_fraction},
@@ -41,6 +42,7 @@ Report make_parameter_report(const BenchmarkOptions& options, const Workload& wo
           {"minimum_rank_count", job.minimum_rank_count > 0 ? Report(job.minimum_rank_count) : Report()},
           {"priority", job.priority},
           {"round_count", solver.round_count},
+          {"requested_schedule", get_schedule_kind_name(solver.window.schedule)},
           {"checkpoint_interval", solver.checkpoint_interval},
           {"allreduce", solver.allreduce_mode == AllreduceMode::kDense ? "dense" : "region"},
           {"probe_mode_count", std::max(solver.probe_mode_count, 1U)},

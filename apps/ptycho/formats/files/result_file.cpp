@@ -131,6 +131,9 @@ void write_process_group(const SolverResult& result, const ResultProvenance& pro
     writer.write_scalar(group + "/object_delay", schedule->object_delay);
     writer.write_scalar(group + "/probe_interval", schedule->probe_interval);
     writer.write_scalar(group + "/probe_delay", schedule->probe_delay);
+    writer.write_text(group + "/name",
+                      get_schedule_kind_name(result.window ? ScheduleKind::kLive : ScheduleKind::kBatch));
+    if (result.window) writer.write_scalar(group + "/window_frames", result.window->frame_count);
   }
   writer.write_text_group("/entry_1/process_1/configuration", provenance.configuration);
 }

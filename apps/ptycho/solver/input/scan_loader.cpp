@@ -53,7 +53,8 @@ bool is_balanced(const ShareLayout& layout, const ScanSummary& scan) {
 }
 
 /// Collective. All that follows the end of the input.
-Result<NodeFrames> finish_frames(Gang& gang, const ShareLayout& layout, NodeInput input, bool shares_frames) {
+Result<NodeFrames> finish_frames(Gang& gang, const ShareLayout& layout, NodeInput input, bool shares_frames,
+                                 bool has_restored_output) {
   Communicator& communicator = gang.communicator();
   LOCKSTEP_ASSIGN_OR_RETURN(const SolverParameters parameters, decode_solver_parameters(gang.parameters()));
   LOCKSTEP_ASSIGN_OR_RETURN(
@@ -65,7 +66,8 @@ Result<NodeFrames> finish_frames(Gang& gang, const ShareLayout& layout, NodeInpu
         table, PendingScreeningTable::start(communicator, layout, input.rank_input.frames, pixels));
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const ScanSummary scan, summarize_scan(communicator, input.rank_input));
-  LOCKSTEP_RETURN_IF_ERROR(write_screening_records(gang, input.rank_input, pixels, scan));
+  if (!has_restored_output)
+    LOCKSTEP_RETURN_IF_ERROR(write_screening_records(gang, input.rank_input, pixels, scan));
   NodeShare share;
   if (table && is_balanced(layout, scan)) {
     LOCKSTEP_ASSIGN_OR_RETURN(share, table->make_share(input, scan));
@@ -87,7 +89,7 @@ Result<LoadedScan> load_scan(Gang& gang, bool shares_frames) {
   return load_scan(gang, plan, shares_frames);
 }
 
-Result<LoadedScan> load_scan(Gang& gang, const ScanPlan& plan, bool shares_frames) {
+Result<LoadedScan> load_scan(Gang& gang, const ScanPlan& plan, bool shares_frames, bool has_restored_output) {
   LOCKSTEP_ASSIGN_OR_RETURN(const ShareLayout layout,
                             plan_share_layout(gang.communicator(), plan, shares_frames));
   LoadedScan loaded;
@@ -99,7 +101,8 @@ Result<LoadedScan> load_scan(Gang& gang, const ScanPlan& plan, bool shares_frame
   if (layout.is_probe_deferred) {
     LOCKSTEP_ASSIGN_OR_RETURN(loaded.given, load_given_probe(gang, layout.frame_shape));
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(loaded.frames, finish_frames(gang, layout, std::move(input), shares_frames));
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      loaded.frames, finish_frames(gang, layout, std::move(input), shares_frames, has_restored_output));
   if (loaded.given.mode_count > 0)
     loaded.given.coverage = compute_coverage(loaded.frames.scan, loaded.given.beam_area);
   return loaded;

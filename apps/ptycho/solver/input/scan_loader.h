@@ -21,8 +21,9 @@ struct LoadedScan {
 /// the plan's shape, or if the scan exceeds a limit.
 Result<LoadedScan> load_scan(Gang& gang, bool shares_frames);
 /// The same with rank 0's `plan` in place of that of the input. Without positions in it, the frames may be in
-/// any partitions, if copies of a frame share one.
-Result<LoadedScan> load_scan(Gang& gang, const ScanPlan& plan, bool shares_frames);
+/// any partitions, if copies of a frame share one. With `has_restored_output`, it writes nothing.
+Result<LoadedScan> load_scan(Gang& gang, const ScanPlan& plan, bool shares_frames,
+                             bool has_restored_output = false);
 
 /// Collective. Divides the frames of the screened `input` like load_scan, wherever they are. It writes no
 /// output.

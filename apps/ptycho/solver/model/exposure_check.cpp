@@ -6,9 +6,6 @@
 namespace lockstep::ptycho {
 namespace {
 
-/// Of the error without exposures to the error with them.
-constexpr double kMinimumErrorRatio = 1.1;
-
 struct ExposureSums {
   int64_t frame_count = 0;
   int64_t error = 0;
@@ -26,7 +23,7 @@ Result<std::optional<ExposureSummary>> summarize_exposures(Communicator& communi
                                                            const FitQuality& fit) {
   const UpdateRule& rule = state.rule;
   if (rule.round_count <= rule.first_exposure_round ||
-      fit.error <= kMinimumErrorRatio * fit.round_error.value_or(fit.error))
+      fit.error <= kMinimumExposureErrorRatio * fit.round_error.value_or(fit.error))
     return std::optional<ExposureSummary>();
   const ScanSummary& scan = state.frames.scan;
   FrameProcessor processor(state);
@@ -45,7 +42,7 @@ Result<std::optional<ExposureSummary>> summarize_exposures(Communicator& communi
   LOCKSTEP_ASSIGN_OR_RETURN(sums, reduce_fields<int64_t>(communicator, sums, Reduction::kSum));
   LOCKSTEP_ASSIGN_OR_RETURN(maxima, reduce_fields<double>(communicator, maxima, Reduction::kMaximum));
   const double fitted_error = compute_mean_error(sums.error, scan.frame_count);
-  if (fit.error <= kMinimumErrorRatio * fitted_error) return std::optional<ExposureSummary>();
+  if (fit.error <= kMinimumExposureErrorRatio * fitted_error) return std::optional<ExposureSummary>();
   return std::optional(ExposureSummary{static_cast<uint64_t>(sums.frame_count), 1 / maxima.inverse_exposure,
                                        maxima.exposure, fitted_error});
 }

@@ -6,6 +6,9 @@
 
 namespace lockstep::ptycho {
 
+/// Of the error without exposures to the error with them, for a warning.
+inline constexpr double kMinimumExposureErrorRatio = 1.1;
+
 /// Collective. Each frame of the finished reconstruction `state` is in one rank's `frame_indices`. Returns
 /// nothing if exposures explain little of the error of `fit`; a scan with a constant beam then costs no pass
 /// over the frames.

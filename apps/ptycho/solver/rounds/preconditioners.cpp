@@ -26,14 +26,6 @@ float compute_step_size(const StepGains& gains, float weight, const WeightScales
           kRegularization * std::max(scales.maximum_weight * scales.scale, 1.0f));
 }
 
-/// Returns row `row` of `area` in an array of weights, which are real. They fill the upper half of each tile
-/// of a complex array, so that the zeros of the other half pack to nothing.
-int32_t* get_weight_row(const ObjectRegion& region, std::span<int32_t> weights, const Rectangle& area,
-                        int64_t row) {
-  const int64_t tile_row = (area.row + row) & (region.tiling.get_tile_height() - 1);
-  return region.get_view(weights, area).get_real_row(row) - tile_row * region.stride;
-}
-
 /// Returns the weights of `object_prior` in row `row` of `patch`, or null without a prior.
 const float* get_prior_weights(const NodeState& state, const Rectangle& patch, int64_t row) {
   if (state.object_prior.weights.empty()) return nullptr;
@@ -54,6 +46,12 @@ const float* get_prior_weights(const NodeState& state, const Rectangle& patch, i
 }
 
 }  // namespace
+
+int32_t* get_weight_row(const ObjectRegion& region, std::span<int32_t> weights, const Rectangle& area,
+                        int64_t row) {
+  const int64_t tile_row = (area.row + row) & (region.tiling.get_tile_height() - 1);
+  return region.get_view(weights, area).get_real_row(row) - tile_row * region.stride;
+}
 
 Quantization get_probe_weight_quantization(const NodeState& state) {
   return make_quantization(kMaximumObjectIntensity, state.frames.scan.frame_count);

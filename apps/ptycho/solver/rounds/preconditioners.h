@@ -11,6 +11,11 @@ enum class WeightVersion {
   kNext,     ///< Of `next_illumination` and `next_corrections`.
 };
 
+/// Returns row `row` of `area` in an array of weights, which are real. They fill the upper half of each tile
+/// of a complex array, so that the zeros of the other half pack to nothing.
+int32_t* get_weight_row(const ObjectRegion& region, std::span<int32_t> weights, const Rectangle& area,
+                        int64_t row);
+
 /// Adds the illumination at each frame's corrected position to one part of the rows of `weights`, which is
 /// like `object_weights`.
 void accumulate_object_weights(const NodeState& state, WeightVersion version,
@@ -34,7 +39,7 @@ Quantization get_probe_weight_quantization(const NodeState& state);
 void convert_probe_weights(const NodeState& state, std::span<const int32_t> weights);
 
 /// The curvature of a RetiredPrior, relative to its weights. See journal/decisions/live-schedule.md.
-inline constexpr float kObjectPriorStiffness = 0.05f;
+inline constexpr float kObjectPriorStiffness = 0.25f;
 inline constexpr float kProbePriorStiffness = 0.5f;
 
 /// Adds the gradient of `object_prior`, if there is one, to the complete `sums` within `patch`. `scale` is

@@ -4,6 +4,8 @@ namespace lockstep::ptycho {
 namespace {
 
 constexpr int64_t kMaximumPreviewSide = 256;
+/// A long scan may be narrow, so the preview of its windows is bounded by its area instead.
+constexpr int64_t kMaximumScanPreviewSide = 4096;
 constexpr Quantization kSampleQuantization{1024, 32767};
 /// The fraction of the pixels at each end of the range that become black or white.
 constexpr double kClippedFraction = 0.002;
@@ -59,6 +61,12 @@ PreviewPublisher::PreviewPublisher(Gang& gang, const NodeState& state, Reconstru
     : gang_(&gang), reconstruction_(&reconstruction), state_(&state), scan_(scan) {
   const auto [height, width] = scan != nullptr ? scan->object_shape : state.frames.scan.object_shape;
   step_ = compute_preview_step({height, width});
+  if (scan != nullptr) {
+    step_ = divide_rounding_up(std::max(height, width), kMaximumScanPreviewSide);
+    while (divide_rounding_up(height, step_) * divide_rounding_up(width, step_) >
+           kMaximumPreviewSide * kMaximumPreviewSide)
+      ++step_;
+  }
   shape_ = {static_cast<uint32_t>(divide_rounding_up(height, step_)),
             static_cast<uint32_t>(divide_rounding_up(width, step_))};
 }
