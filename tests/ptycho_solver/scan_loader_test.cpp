@@ -5,6 +5,7 @@
 #include <set>
 
 #include "ptycho/solver/input/share_layout.h"
+#include "ptycho/solver/input/slowness_meter.h"
 #include "ptycho/solver/screening/frame_inspector.h"
 #include "ptycho_solver/support/standalone_gang.h"
 #include "support/status_matchers.h"
@@ -170,6 +171,18 @@ TEST(ShareLayoutTest, IsNotPlannedIfTheLargestFramesWouldExceedTheMemory) {
       return communicator.barrier();
     }));
   }
+}
+
+TEST(SlownessMeterTest, CountsOnlyRecentlyStolenTime) {
+  const TimePoint start;
+  SlownessMeter meter(start, {.busy = 1000, .stolen = 5000});
+  EXPECT_EQ(meter.compute_slowness({1000, 5000}), 1);
+  EXPECT_LT(meter.compute_slowness({1000, 5002}), 1.5);
+  EXPECT_NEAR(meter.compute_slowness({1100, 5300}), 4, 0.2);
+  meter.advance_window(start + std::chrono::seconds(2), [] { return MachineTicks{1100, 5300}; });
+  EXPECT_NEAR(meter.compute_slowness({1200, 5300}), 2.5, 0.1);
+  meter.advance_window(start + std::chrono::seconds(4), [] { return MachineTicks{1200, 5300}; });
+  EXPECT_EQ(meter.compute_slowness({1300, 5300}), 1);
 }
 
 TEST(InputRecordTest, IncompressibleFramesStayWithinTheBound) {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <fstream>
 
 #include "common/profile.h"
 
@@ -12,16 +11,6 @@ NodeProfiler::NodeProfiler(uint32_t worker_id, uint32_t rank_count, double core_
   profile_.set_worker_id(worker_id);
   profile_.set_rank_count(rank_count);
   profile_.set_core_count(core_count);
-}
-
-// proc_stat(5) has the fields.
-NodeProfiler::MachineTicks NodeProfiler::read_machine_ticks() {
-  std::string label;
-  double user = 0, nice = 0, system = 0, idle = 0, io_wait = 0, interrupts = 0, soft_interrupts = 0,
-         stolen = 0;
-  std::ifstream("/proc/stat") >> label >> user >> nice >> system >> idle >> io_wait >> interrupts >>
-      soft_interrupts >> stolen;
-  return {user + nice + system + interrupts + soft_interrupts, stolen};
 }
 
 void NodeProfiler::start_usage() {

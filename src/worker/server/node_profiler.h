@@ -5,6 +5,7 @@
 
 #include "lockstep/types.h"
 #include "proto/profile.pb.h"
+#include "utilities/machine_ticks.h"
 
 namespace lockstep {
 
@@ -21,13 +22,6 @@ class NodeProfiler {
   proto::NodeProfile get_profile() const;
 
  private:
-  struct MachineTicks {
-    double busy = 0;
-    double stolen = 0;
-  };
-
-  static MachineTicks read_machine_ticks();
-
   TimePoint start_time_ = Clock::now();
   TimePoint slot_time_ = start_time_;
   TimePoint finish_time_ = start_time_;

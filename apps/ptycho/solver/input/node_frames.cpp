@@ -45,7 +45,8 @@ Result<NodeFrames> make_node_frames(Communicator& communicator, const ScanSummar
   const TimelineSpan span(communicator, "decode_frames");
   NodeFrames frames{.scan = scan,
                     .kernel_kind = select_fastest_kernel(scan.frame_shape),
-                    .excluded_pixels = share.excluded_pixels};
+                    .excluded_pixels = share.excluded_pixels,
+                    .initial_speeds = share.initial_speeds};
   frames.borrowed_count = std::ranges::count(share.frames, false, &ReceivedFrame::is_own);
   frames.groups = share.groups;
   frames.group_buffer = share.group_buffer;

@@ -37,7 +37,8 @@ struct NodeFrames {
   /// The holders of all frames of the scan. Empty if each node has only its own, without `item_ids`.
   std::span<WorkGroup> groups;
   SharedBuffer group_buffer;
-  ExcludedPixels excluded_pixels;  ///< As in NodeShare.
+  ExcludedPixels excluded_pixels;           ///< As in NodeShare.
+  std::vector<SpeedReport> initial_speeds;  ///< As in NodeShare.
 
   std::span<Position> get_held_positions() const {
     return {positions.data(), positions.size() + borrowed_count};

@@ -78,6 +78,7 @@ class BatchCollector {
   Status open_batches() {
     while (readers_.empty() && next_batch_index_ >= available_count_) {
       LOCKSTEP_ASSIGN_OR_RETURN(const auto batch, gang_.wait_for_batch(kFrameInputIndex, next_batch_index_));
+      input_.slowness.advance_window();
       if (!batch) return {};
       if (next_batch_index_ == 0) select_partitions(batch->partition_sizes.size());
       const auto has_records = [&](uint32_t index) { return batch->partition_sizes[index].record_count > 0; };

@@ -5,6 +5,7 @@
 #include "ptycho/solver/input/frame_accumulator.h"
 #include "ptycho/solver/input/node_share.h"
 #include "ptycho/solver/input/share_layout.h"
+#include "ptycho/solver/input/slowness_meter.h"
 
 namespace lockstep::ptycho {
 
@@ -13,6 +14,7 @@ struct NodeInput {
   RankInput rank_input;
   PixelSums sums;
   size_t thread_count = 1;  ///< The node's cores.
+  SlownessMeter slowness;
 
   // Equal on the ranks of the node, and empty unless the layout is planned.
   std::vector<ByteSpan> records;  ///< Of the held frames, by their slot in `decoded`.

@@ -33,6 +33,9 @@ struct NodeShare {
   ExcludedPixels excluded_pixels;
   SharedBuffer buffer;
   DecodedFrames decoded;
+  /// Equal on all nodes: a guess at the speed of each with one probe mode. Empty unless a machine was
+  /// starved.
+  std::vector<SpeedReport> initial_speeds;
 };
 
 }  // namespace lockstep::ptycho

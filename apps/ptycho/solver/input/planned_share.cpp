@@ -10,6 +10,11 @@ namespace lockstep::ptycho {
 namespace {
 
 constexpr size_t kWordBitCount = 32;
+/// Handoffs absorb smaller differences between the machines until the first reports.
+constexpr float kMinimumSlownessRatio = 1.5;
+/// Of one update on one core. Only the ratios between the nodes matter, and the first reports correct the
+/// scale.
+constexpr float kSecondsPerPixel = 3e-9F;
 
 /// Only one rank of the gang sets each bit, so a sum of the words is their union.
 void set_bit(std::span<uint32_t> words, size_t index) {
@@ -53,8 +58,7 @@ void number_items(const ShareLayout& layout, std::span<const uint32_t> used_fram
 }  // namespace
 
 Result<PendingScreeningTable> PendingScreeningTable::start(Communicator& communicator,
-                                                           const ShareLayout& layout,
-                                                           std::span<const OwnedInputRecord> frames,
+                                                           const ShareLayout& layout, const NodeInput& input,
                                                            const ExcludedPixels& pixels) {
   PendingScreeningTable table;
   table.communicator_ = &communicator;
@@ -64,8 +68,14 @@ Result<PendingScreeningTable> PendingScreeningTable::start(Communicator& communi
   allocator.add_array(table.used_frame_bits_, layout.frames.size() / kWordBitCount + 1);
   allocator.add_array(table.defective_pixel_bits_, layout.frame_shape.pixel_count() / kWordBitCount + 1);
   allocator.add_array(table.outlier_counts_, communicator.node_count());
+  allocator.add_array(table.speeds_, communicator.node_count());
   LOCKSTEP_ASSIGN_OR_RETURN(table.buffer_, allocator.allocate_arrays(communicator));
-  for (const OwnedInputRecord& frame : frames) set_bit(table.used_frame_bits_, frame.view.frame_index);
+  for (const OwnedInputRecord& frame : input.rank_input.frames)
+    set_bit(table.used_frame_bits_, frame.view.frame_index);
+  if (communicator.local_rank() == 0) {
+    table.speeds_[communicator.node_index()] = {static_cast<float>(input.slowness.compute_slowness()),
+                                                static_cast<float>(input.thread_count)};
+  }
   if (communicator.rank() == 0) {
     for (const uint32_t index : pixels.defective_indices) set_bit(table.defective_pixel_bits_, index);
   }
@@ -93,10 +103,20 @@ Result<std::vector<OutlierPixel>> PendingScreeningTable::gather_outliers() const
   return outliers;
 }
 
+std::vector<SpeedReport> PendingScreeningTable::guess_speeds() const {
+  const auto [fastest, slowest] = std::ranges::minmax(speeds_, {}, &NodeSpeed::slowness);
+  if (slowest.slowness < kMinimumSlownessRatio * fastest.slowness) return {};
+  const float frame_seconds = kSecondsPerPixel * static_cast<float>(layout_->frame_shape.pixel_count());
+  std::vector<SpeedReport> reports;
+  for (const auto [slowness, core_count] : speeds_)
+    reports.push_back({frame_seconds * slowness / core_count});
+  return reports;
+}
+
 Result<NodeShare> PendingScreeningTable::make_share(const NodeInput& input, const ScanSummary& scan) {
   LOCKSTEP_RETURN_IF_ERROR(request_.wait());
   const TimelineSpan span(*communicator_, "make_share");
-  NodeShare share{.buffer = input.record_buffer, .decoded = input.decoded};
+  NodeShare share{.buffer = input.record_buffer, .decoded = input.decoded, .initial_speeds = guess_speeds()};
   visit_set_bits(defective_pixel_bits_,
                  [&](size_t index) { share.excluded_pixels.defective_indices.push_back(index); });
   LOCKSTEP_ASSIGN_OR_RETURN(share.excluded_pixels.outliers, gather_outliers());

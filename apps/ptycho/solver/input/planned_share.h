@@ -6,19 +6,25 @@
 
 namespace lockstep::ptycho {
 
-/// Tells every holder what the screening on the owners has decided. Its allreduce overlaps other collectives.
+/// Tells every holder what the screening on the owners has decided, and which machines are slow. Its
+/// allreduce overlaps other collectives.
 class PendingScreeningTable {
  public:
-  /// Collective. `frames` and `pixels` are this rank's result of screen_input. `layout` must outlive the
+  /// Collective. `input` and `pixels` are this rank's result of screen_input. `layout` must outlive the
   /// result.
   static Result<PendingScreeningTable> start(Communicator& communicator, const ShareLayout& layout,
-                                             std::span<const OwnedInputRecord> frames,
-                                             const ExcludedPixels& pixels);
+                                             const NodeInput& input, const ExcludedPixels& pixels);
 
   /// Collective. Returns the used frames of `input`.
   Result<NodeShare> make_share(const NodeInput& input, const ScanSummary& scan);
 
  private:
+  struct NodeSpeed {
+    float slowness;
+    float core_count;
+  };
+
+  std::vector<SpeedReport> guess_speeds() const;
   Result<std::vector<OutlierPixel>> gather_outliers() const;
 
   Communicator* communicator_ = nullptr;
@@ -27,6 +33,7 @@ class PendingScreeningTable {
   std::span<uint32_t> used_frame_bits_;
   std::span<uint32_t> defective_pixel_bits_;
   std::span<uint32_t> outlier_counts_;  ///< Of each node.
+  std::span<NodeSpeed> speeds_;
   SharedBuffer buffer_;
   Request request_;
 };

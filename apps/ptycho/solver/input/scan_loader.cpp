@@ -62,8 +62,7 @@ Result<NodeFrames> finish_frames(Gang& gang, const ShareLayout& layout, NodeInpu
       screen_input(communicator, parameters.screening, input.sums, input.thread_count, input.rank_input));
   std::optional<PendingScreeningTable> table;
   if (layout.is_planned()) {
-    LOCKSTEP_ASSIGN_OR_RETURN(
-        table, PendingScreeningTable::start(communicator, layout, input.rank_input.frames, pixels));
+    LOCKSTEP_ASSIGN_OR_RETURN(table, PendingScreeningTable::start(communicator, layout, input, pixels));
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const ScanSummary scan, summarize_scan(communicator, input.rank_input));
   if (!has_restored_output)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <future>
 #include <numbers>
 
 #include "ptycho/solver/fft/fourier_transform.h"
@@ -26,6 +27,18 @@ std::vector<Complex> make_transfer_function(uint32_t size, double distance) {
   return factors;
 }
 
+struct Ray {
+  double weight = 0;
+  double offset = 0;
+};
+
+/// The phase difference between adjacent values of the far field, along an axis of `size`, is a ray's offset.
+Ray measure_ray(Complex value, Complex next_value, uint32_t size) {
+  const std::complex<double> difference =
+      -std::complex<double>(value) * std::conj(std::complex<double>(next_value));
+  return {std::abs(difference), std::arg(difference) * size / (2 * pi)};
+}
+
 /// A weighted regression of the rays' offsets from the frame's centre along one axis on their frequencies.
 struct RaySums {
   double weight = 0;
@@ -34,13 +47,8 @@ struct RaySums {
   double square_frequency = 0;
   double product = 0;
 
-  /// The phase difference between adjacent values of the far field, along an axis of `size`, is a ray's
-  /// offset.
-  void add_ray(Complex value, Complex next_value, double ray_frequency, uint32_t size) {
-    const std::complex<double> difference =
-        -std::complex<double>(value) * std::conj(std::complex<double>(next_value));
-    const double ray_weight = std::abs(difference);
-    const double ray_offset = std::arg(difference) * size / (2 * pi);
+  void add_ray(Ray ray, double ray_frequency) {
+    const auto [ray_weight, ray_offset] = ray;
     weight += ray_weight;
     frequency += ray_weight * ray_frequency;
     offset += ray_weight * ray_offset;
@@ -51,21 +59,22 @@ struct RaySums {
   double get_covariance() const { return weight > 0 ? product - frequency * offset / weight : 0; }
 };
 
-/// Returns the sums for the row offsets and the column offsets. With `is_crossed`, each has the frequencies
-/// of the other axis.
-std::array<RaySums, 2> sum_rays(const Probe& probe, bool is_crossed) {
+/// Element [i][j] has the offsets along axis i and the frequencies of axis j. Axis 0 is that of the rows.
+std::array<std::array<RaySums, 2>, 2> sum_rays(const Probe& probe) {
   const auto [height, width] = probe.shape;
   FourierTransform transform(probe.shape);
-  std::array<RaySums, 2> axes;
+  std::array<std::array<RaySums, 2>, 2> axes;
   for (size_t mode = 0; mode < probe.mode_count; ++mode) {
     compute_far_field(std::span(probe.values).subspan(mode * probe.shape.pixel_count()), transform);
     for (uint32_t row = 0; row < height; ++row) {
       for (uint32_t column = 0; column < width; ++column) {
         const Complex value = transform.get_row(row)[column];
-        std::array<double, 2> frequencies{get_frequency(row, height), get_frequency(column, width)};
-        if (is_crossed) std::swap(frequencies[0], frequencies[1]);
-        axes[0].add_ray(value, transform.get_row((row + 1) % height)[column], frequencies[0], height);
-        axes[1].add_ray(value, transform.get_row(row)[(column + 1) % width], frequencies[1], width);
+        const std::array rays{measure_ray(value, transform.get_row((row + 1) % height)[column], height),
+                              measure_ray(value, transform.get_row(row)[(column + 1) % width], width)};
+        for (const size_t axis : {0, 1}) {
+          axes[axis][0].add_ray(rays[axis], get_frequency(row, height));
+          axes[axis][1].add_ray(rays[axis], get_frequency(column, width));
+        }
       }
     }
   }
@@ -83,10 +92,9 @@ struct Curvature {
 };
 
 Curvature measure_curvature(const Probe& probe) {
-  const auto [row, column] = sum_rays(probe, /*is_crossed=*/false);
-  const auto [upper, lower] = sum_rays(probe, /*is_crossed=*/true);
-  return {row.get_covariance(), column.get_covariance(),
-          (upper.get_covariance() + lower.get_covariance()) / 2};
+  const auto [row, column] = sum_rays(probe);
+  return {row[0].get_covariance(), column[1].get_covariance(),
+          (row[1].get_covariance() + column[0].get_covariance()) / 2};
 }
 
 }  // namespace
@@ -115,14 +123,17 @@ Probe propagate_probe(Probe probe, double distance) {
 }
 
 bool has_reversed_curvature(const Probe& probe, const Probe& reference) {
-  return measure_curvature(probe).count_diverging_axes() !=
-         measure_curvature(reference).count_diverging_axes();
+  // The whole gang waits for this after the last round.
+  std::future<Curvature> expected = std::async(std::launch::async, measure_curvature, std::cref(reference));
+  const Curvature curvature = measure_curvature(probe);
+  return curvature.count_diverging_axes() != expected.get().count_diverging_axes();
 }
 
 double measure_defocus(const Probe& probe) {
   double covariance = 0;
   double variance = 0;
-  for (const RaySums& sums : sum_rays(probe, /*is_crossed=*/false)) {
+  const auto [row, column] = sum_rays(probe);
+  for (const RaySums& sums : {row[0], column[1]}) {
     if (sums.weight == 0) continue;
     covariance += sums.get_covariance();
     variance += sums.square_frequency - sums.frequency * sums.frequency / sums.weight;

@@ -26,7 +26,10 @@ WorkQueue make_work_queue(const Communicator& communicator, const NodeState& sta
         .joining_nodes = state.known_layout.joining_nodes};
     WorkQueue queue(frames.groups, communicator.node_count(), communicator.node_index(), frames.item_ids,
                     options);
-    if (!state.known_layout.speeds.empty()) queue.apply_reports(state.known_layout.speeds);
+    std::vector<SpeedReport> speeds = frames.initial_speeds;
+    for (SpeedReport& speed : speeds) speed.item_seconds *= static_cast<float>(state.model.mode_count);
+    if (!state.known_layout.speeds.empty()) speeds = state.known_layout.speeds;
+    if (!speeds.empty() && state.has_shared_groups) queue.apply_reports(speeds);
     return queue;
   }
   std::vector<uint32_t> item_ids(frames.positions.size());
