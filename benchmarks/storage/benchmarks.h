@@ -29,6 +29,13 @@ struct GangBenchmarkOptions {
   int fault_signal = 0;  ///< Sent to a worker of the gang after half of the checkpoints.
 };
 
+struct RepairBenchmarkOptions {
+  uint32_t writer_count = 4;  ///< Service instances.
+  uint64_t megabyte_count = 2000;
+  int fault_signal = 0;  ///< Sent to worker 2. Without it, the operator stops a worker.
+};
+
+Status run_repair_benchmark(const ClientOptions& client_options, const RepairBenchmarkOptions& options);
 Status run_stream_benchmark(const ClientOptions& client_options, const StreamBenchmarkOptions& options);
 Status run_shuffle_benchmark(const ClientOptions& client_options, const ShuffleBenchmarkOptions& options);
 Status run_gang_benchmark(const ClientOptions& client_options, const GangBenchmarkOptions& options);
@@ -37,6 +44,7 @@ Status run_checkpoint_benchmark(const ClientOptions& client_options, size_t size
 Status run_seal_benchmark(const ClientOptions& client_options, uint64_t record_count);
 
 void register_interface_functions(FunctionRegistry& registry);
+void register_repair_functions(FunctionRegistry& registry);
 void register_stream_functions(FunctionRegistry& registry);
 void register_shuffle_functions(FunctionRegistry& registry);
 void register_gang_functions(FunctionRegistry& registry);

@@ -7,13 +7,16 @@
 #include <random>
 
 #include "coordinator/server/coordinator_server.h"
+#include "metadata/leader_election.h"
 #include "storage/catalog/catalog_records.h"
-#include "storage/catalog/storage_catalog.h"
+#include "storage/catalog/page_store.h"
 
 namespace lockstep::storage {
 namespace {
 
 constexpr uint32_t kWorkerCount = 404;
+/// The holders are absent from a real cluster, which therefore repairs nothing.
+constexpr uint32_t kFirstWorkerId = 1001;
 constexpr uint32_t kReplicaCount = 3;
 
 struct DatasetShape {
@@ -32,6 +35,7 @@ const DatasetShape kScanShapes[] = {{"", true, 700'000'000, 1000, 160, 11},
 
 struct StoredScans {
   MetadataSnapshot snapshot;
+  std::vector<wire::PagedDataset> datasets;  ///< The same ones.
   std::vector<wire::WorkerStorageReport> inventories{kWorkerCount};
   std::mt19937_64 random_engine;
 
@@ -44,7 +48,7 @@ struct StoredScans {
     for (uint32_t index = 0; index < kReplicaCount; ++index) {
       const uint32_t worker_index =
           (block.id().unique_id() + index * kWorkerCount / kReplicaCount) % kWorkerCount;
-      block.add_worker_ids(worker_index + 1);
+      block.add_worker_ids(kFirstWorkerId + worker_index);
       wire::Replica& replica = *inventories[worker_index].mutable_inventory()->add_replicas();
       *replica.mutable_id() = block.id();
       replica.set_size_bytes(size_bytes);
@@ -58,12 +62,17 @@ struct StoredScans {
 
   void add_dataset(uint32_t scan_index, const DatasetShape& shape, bool is_compacted) {
     wire::DatasetRecord record;
-    record.set_name(fmt::format("beamline/{:06}{}", scan_index, shape.name_suffix));
+    record.set_name(fmt::format("beamline/{:07}{}", scan_index, shape.name_suffix));
     record.set_user("beamline");
     record.set_is_stream(shape.is_stream);
     record.set_state(wire::DATASET_STATE_SEALED);
-    if (shape.attribute_size_bytes > 0)
-      record.add_attributes()->set_value(std::string(shape.attribute_size_bytes, 'x'));
+    record.set_creation_time(scan_index + 1);
+    if (shape.attribute_size_bytes > 0) {
+      wire::Attribute& status = *record.add_attributes();
+      status.set_key("status/2/0");
+      status.set_value(
+          fmt::format(R"({{"is_finished":true,"padding":"{:{}}"}})", "", shape.attribute_size_bytes));
+    }
     wire::PartsRecord parts;
     const uint32_t part_count = is_compacted ? shape.compacted_part_count : shape.part_count;
     for (uint32_t index = 0; index < part_count; ++index)
@@ -72,6 +81,11 @@ struct StoredScans {
     for (const PutOperation& put :
          {make_dataset_put(dataset_id, record), make_parts_put(dataset_id, 0, parts)})
       snapshot.entries.push_back({put.key, put.value});
+    wire::PagedDataset& dataset = datasets.emplace_back();
+    dataset.set_dataset_id(dataset_id);
+    *dataset.mutable_record() = record;
+    dataset.set_parts(parts.SerializeAsString());
+    dataset.set_size_bytes(shape.size_bytes);
   }
 };
 
@@ -79,45 +93,65 @@ double get_heap_bytes() { return static_cast<double>(mallinfo2().uordblks + mall
 double get_cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 
 void report_inventories(const StoredScans& scans, StorageCatalog& catalog) {
-  for (uint32_t worker_id = 1; worker_id <= kWorkerCount; ++worker_id) {
+  for (uint32_t worker_id = kFirstWorkerId; worker_id < kFirstWorkerId + kWorkerCount; ++worker_id) {
     proto::WorkerAddress address;
     address.set_worker_id(worker_id);
     address.set_failure_domain(std::to_string(worker_id));
     catalog.connect_worker(address, {});
     proto::StorageReport report;
-    report.set_body(scans.inventories[worker_id - 1].SerializeAsString());
+    report.set_body(scans.inventories[worker_id - kFirstWorkerId].SerializeAsString());
     catalog.handle_report({worker_id}, report);
     catalog.take_effects();
   }
-  for (; !catalog.has_inventory({kWorkerCount}); catalog.take_effects()) catalog.advance_time({});
+  for (; !catalog.has_inventory({kFirstWorkerId + kWorkerCount - 1}); catalog.take_effects())
+    catalog.advance_time({});
 }
 
-void measure_etcd(const MetadataSnapshot& snapshot, const std::filesystem::path& coordinator_file) {
+TransactionResult execute_transaction(MetadataStore& store, Transaction transaction) {
+  std::promise<TransactionResult> result;
+  store.execute_transaction(std::move(transaction),
+                            [&](TransactionResult value) { result.set_value(value); });
+  return result.get_future().get();
+}
+
+MetadataSnapshot read_covered_keys(MetadataStore& store) {
+  MetadataSnapshot snapshot;
+  for (const char* prefix : kCoveredPrefixes) {
+    std::promise<MetadataSnapshot> part;
+    store.read_prefix(prefix,
+                      [&](const Result<MetadataSnapshot>& result) { part.set_value(result.value()); });
+    std::ranges::move(part.get_future().get().entries, std::back_inserter(snapshot.entries));
+  }
+  return snapshot;
+}
+
+/// Acts as a leader that pages out the scans, or that of an earlier release, in a cluster without pages.
+void store_scans(uint32_t scan_count, bool is_paged, const std::filesystem::path& coordinator_file) {
+  constexpr uint32_t kPageScanCount = 95;  // A page that a split leaves.
   const EtcdOptions options = make_etcd_options(load_coordinator_configuration(coordinator_file).value());
   const auto store =
       open_etcd_store(options, [](const std::function<void()>& callback) { callback(); }).value();
-  Transaction transaction;
-  for (const MetadataEntry& entry : snapshot.entries) {
-    transaction.puts.push_back({entry.key, entry.value});
-    if (transaction.puts.size() < kMaxTransactionOperationCount && &entry != &snapshot.entries.back())
-      continue;
-    const auto outcome = std::make_shared<std::promise<TransactionOutcome>>();
-    store->execute_transaction(std::exchange(transaction, {}), [outcome](const TransactionResult& result) {
-      outcome->set_value(result.outcome);
-    });
-    const bool is_applied = outcome->get_future().get() == TransactionOutcome::kApplied;
-    LOCKSTEP_CHECK(is_applied);
+  const TransactionResult election =
+      execute_transaction(*store, {.puts = {{compare_leader_epoch(0).key, ""}}, .reads = {kSequenceKey}});
+  TransactionWriter writer(election.revision, election.reads.at(0).value().revision,
+                           MetadataDigest(read_covered_keys(*store)));
+  CatalogContext context({}, writer);
+  PageStore pages(context);
+  StoredScans scans;
+  for (uint32_t scan_index = 0; scan_index < scan_count; ++scan_index) {
+    for (const DatasetShape& shape : kScanShapes) scans.add_dataset(scan_index, shape, /*is_compacted=*/true);
+    if ((scan_index + 1) % kPageScanCount != 0 && scan_index + 1 != scan_count) continue;
+    if (is_paged) writer.submit_mutation(pages.add_datasets(nullptr, scans.datasets));
+    for (const MetadataEntry& entry : scans.snapshot.entries) {
+      if (!is_paged) writer.submit_mutation({.puts = {{entry.key, entry.value}}});
+    }
+    scans = {.random_engine = scans.random_engine};
+    for (; std::optional<Transaction> transaction = writer.take_transaction(); writer.allow_retry())
+      LOCKSTEP_CHECK(writer.handle_result(execute_transaction(*store, *transaction)).ok());
   }
-  const TimePoint start_time = Clock::now();
-  const auto key_count = std::make_shared<std::promise<size_t>>();
-  store->read_prefix(std::string(kStorageKeyPrefix), [key_count](const Result<MetadataSnapshot>& result) {
-    key_count->set_value(result.value().entries.size());
-  });
-  fmt::print("Reading {} keys from etcd: ", key_count->get_future().get());
-  fmt::print("{:.3f} s\n", to_seconds(Clock::now() - start_time));
 }
 
-void measure_catalog(uint32_t scan_count, bool is_compacted, const std::filesystem::path& coordinator_file) {
+void measure_catalog(uint32_t scan_count, bool is_compacted) {
   StoredScans scans;
   for (uint32_t scan_index = 0; scan_index < scan_count; ++scan_index) {
     for (const DatasetShape& shape : kScanShapes) scans.add_dataset(scan_index, shape, is_compacted);
@@ -137,7 +171,6 @@ void measure_catalog(uint32_t scan_count, bool is_compacted, const std::filesyst
              (get_heap_bytes() - initial_heap_bytes) / scan_count);
   fmt::print("A new leader of {} scans: {:.3f} CPU-seconds for records, {:.3f} for inventories\n", scan_count,
              loaded_seconds - start_seconds, get_cpu_seconds() - loaded_seconds);
-  if (!coordinator_file.empty()) measure_etcd(scans.snapshot, coordinator_file);
 }
 
 }  // namespace
@@ -150,9 +183,13 @@ int main(int argument_count, char** arguments) {
   app.add_option("--scans", scan_count)->check(CLI::PositiveNumber);
   app.add_flag("--compacted", is_compacted);
   std::string coordinator_file;
-  app.add_option("--store-in", coordinator_file,
-                 "The coordinator configuration of a disposable cluster, whose etcd keeps the records")
+  app.add_option(
+         "--store-in", coordinator_file,
+         "The configuration of a stopped coordinator of a disposable cluster, whose etcd gets the scans")
       ->check(CLI::ExistingFile);
+  bool is_resident = false;
+  app.add_flag("--resident", is_resident, "Stores them as releases without pages did")->needs("--store-in");
   CLI11_PARSE(app, argument_count, arguments);
-  lockstep::storage::measure_catalog(scan_count, is_compacted, coordinator_file);
+  coordinator_file.empty() ? lockstep::storage::measure_catalog(scan_count, is_compacted)
+                           : lockstep::storage::store_scans(scan_count, !is_resident, coordinator_file);
 }

@@ -29,6 +29,14 @@ class CommandLine {
     shuffle.add_option("--megabytes", shuffle_.megabyte_count)->check(CLI::PositiveNumber);
     add_record_size_option(shuffle, shuffle_.record_size_bytes);
 
+    CLI::App& repair =
+        *app_.add_subcommand("repair", "Fills a stream, and times the repair of a lost worker");
+    repair.add_option("--writers", repair_.writer_count, "Processes on the workers")
+        ->check(CLI::PositiveNumber);
+    repair.add_option("--megabytes", repair_.megabyte_count, "Before replication")
+        ->check(CLI::PositiveNumber);
+    add_fault_option(repair, repair_.fault_signal);
+
     CLI::App& gang = *app_.add_subcommand("gang", "The input, checkpoints and result of a reconstruction");
     gang.add_option("--ranks", gang_.rank_count)->check(CLI::PositiveNumber);
     gang.add_option("--tasks", gang_.filter_task_count)->check(CLI::PositiveNumber);
@@ -72,6 +80,7 @@ class CommandLine {
     }
     if (app_.got_subcommand("stream")) return run_stream_benchmark(client_, stream_);
     if (app_.got_subcommand("shuffle")) return run_shuffle_benchmark(client_, shuffle_);
+    if (app_.got_subcommand("repair")) return run_repair_benchmark(client_, repair_);
     if (app_.got_subcommand("checkpoint")) return run_checkpoint_benchmark(client_, checkpoint_size_bytes_);
     if (app_.got_subcommand("seal")) return run_seal_benchmark(client_, seal_record_count_);
     return run_gang_benchmark(client_, gang_);
@@ -82,6 +91,7 @@ class CommandLine {
   LocalClusterOptions cluster_;
   StreamBenchmarkOptions stream_;
   ShuffleBenchmarkOptions shuffle_;
+  RepairBenchmarkOptions repair_;
   GangBenchmarkOptions gang_;
   size_t checkpoint_size_bytes_ = 64'000'000;
   uint64_t seal_record_count_ = 4000;
@@ -95,6 +105,7 @@ int main(int argument_count, char** arguments) {
   lockstep::FunctionRegistry registry;
   register_stream_functions(registry);
   register_shuffle_functions(registry);
+  register_repair_functions(registry);
   register_gang_functions(registry);
   register_interface_functions(registry);
   lockstep::serve_functions(registry);

@@ -1,5 +1,6 @@
 // A shuffle whose partition sizes are skewed: partition i gets a share of about 1 / sqrt(i + 1).
 #include <random>
+#include <thread>
 
 #include "benchmarks.h"
 
@@ -34,6 +35,17 @@ Status sum_record_ids(Task& task) {
   return task.write_record(encode_value(id_sum));
 }
 
+/// Returns when the job has ended.
+Result<std::vector<double>> time_requests(const ClientOptions& client_options, JobId job_id) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto client, Client::connect(client_options));
+  for (std::vector<double> seconds;; std::this_thread::sleep_for(std::chrono::milliseconds(20))) {
+    const TimePoint start_time = Clock::now();
+    LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo job, client->wait_for_job(job_id, Duration()));
+    seconds.push_back(get_seconds_since(start_time));
+    if (job.has_ended()) return seconds;
+  }
+}
+
 }  // namespace
 
 Status run_shuffle_benchmark(const ClientOptions& client_options, const ShuffleBenchmarkOptions& options) {
@@ -48,16 +60,19 @@ Status run_shuffle_benchmark(const ClientOptions& client_options, const ShuffleB
 
   LOCKSTEP_ASSIGN_OR_RETURN(const auto client, Client::connect(client_options));
   LOCKSTEP_ASSIGN_OR_RETURN(const JobId job_id, client->submit_job(job));
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<double> request_seconds, time_requests(client_options, job_id));
+  fmt::print("another client's get_job: {}\n", describe_durations(request_seconds));
   LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo info, wait_for_success(*client, job_id));
   const double read_time = info.stages[readers.value].start_time;
   fmt::print("shuffle write: {:.0f} MB/s\nshuffle read: {:.0f} MB/s\n",
              options.megabyte_count / (read_time - info.stages[writers.value].start_time),
              options.megabyte_count / (info.end_time - read_time));
   LOCKSTEP_ASSIGN_OR_RETURN(const ClusterInfo cluster, client->get_cluster());
-  fmt::print("leader: {:.1f} CPU seconds, {:.0f} MB, longest step {:.0f} ms\n",
+  fmt::print("leader: {:.1f} CPU seconds, {:.0f} MB, longest step {:.0f} ms, epoch {:.0f}\n",
              cluster.metrics.at("process_cpu_seconds_total"),
              cluster.metrics.at("process_max_resident_memory_bytes") / 1e6,
-             1000 * cluster.metrics.at("lockstep_leader_longest_step_seconds"));
+             1000 * cluster.metrics.at("lockstep_leader_longest_step_seconds"),
+             cluster.metrics.at("lockstep_leader_epoch"));
 
   LOCKSTEP_ASSIGN_OR_RETURN(const auto output, client->open_output(job_id, readers));
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<std::string> sums, output->read_all());

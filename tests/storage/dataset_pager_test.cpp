@@ -244,8 +244,12 @@ TEST_F(DatasetPagerTest, ListingsOfManyPagesEqualThoseOfAModel) {
     const std::string name = fmt::format("{}/{}", "abc"[random_engine() % 3], index);
     StorageClient& client = name.starts_with("c") || index % 40 == 0 ? *other_client : *client_;
     ASSERT_OK(client.create_stream(name, {.attributes = {{"padding", std::string(30'000, 'x')}}}));
-    if (index % 5 == 0) ASSERT_OK(client.open_stream_writer(name, {}).value()->append_record(to_bytes(name)));
-    if (index % 30 != 7) ASSERT_OK(client.seal_stream(name));
+    if (index % 5 == 0) {
+      ASSERT_OK(client.open_stream_writer(name, {}).value()->append_record(to_bytes(name)));
+    }
+    if (index % 30 != 7) {
+      ASSERT_OK(client.seal_stream(name));
+    }
     if (&client == client_.get()) model[name] = client.get_dataset(name).value();
     std::this_thread::sleep_for(5ms);
   }

@@ -53,15 +53,21 @@ INSTANTIATE_TEST_SUITE_P(WorkerCounts, ReplicaPlacementTest, testing::Values(4, 
 
 TEST_P(ReplicaPlacementTest, SegmentsUseFewSetsThatSpanHalfOfTheWorkers) {
   add_workers(GetParam());
+  const uint32_t layout_count =
+      std::map<uint32_t, uint32_t>{{4, 1}, {25, 1}, {100, 3}, {404, 8}}.at(GetParam());
   for (const uint32_t factor : {2, 3}) {
     std::set<std::vector<uint32_t>> replica_sets;
-    for (int segment_index = 0; segment_index < 2000; ++segment_index) {
+    std::set<uint32_t> peer_ids;  // Of worker 1.
+    for (int segment_index = 0; segment_index < 20'000; ++segment_index) {
       const Targets targets = workers_.select_targets({.replication_factor = factor, .target_count = factor});
       ASSERT_EQ(targets.size(), factor);
-      ASSERT_GT(get_id_span(targets), GetParam() / 2);
-      replica_sets.insert(get_worker_ids(targets));
+      ASSERT_GT(get_id_span(targets), GetParam() / 2 - (factor == 2 ? 2 * (layout_count - 1) : 0));
+      const std::vector<uint32_t> worker_ids = get_worker_ids(targets);
+      replica_sets.insert(worker_ids);
+      if (std::ranges::count(worker_ids, 1) > 0) peer_ids.insert(worker_ids.begin(), worker_ids.end());
     }
-    EXPECT_EQ(replica_sets.size(), GetParam());
+    EXPECT_EQ(replica_sets.size(), GetParam() * layout_count);
+    EXPECT_GE(peer_ids.size() - 1, factor == 3 ? 6 * layout_count - 4 : 2 * layout_count - 1);
   }
 }
 
@@ -141,7 +147,7 @@ TEST_F(ReplicaPlacementTest, EachSubstituteIndexHasItsOwnDistantTarget) {
   add_workers(1000);
   const Targets holders = {workers_.find_worker({1}), workers_.find_worker({334})};
   std::set<uint32_t> target_ids;
-  for (uint32_t index = 0; index < 8; ++index) {
+  for (uint32_t index = 0; index < 100; ++index) {
     const TargetCriteria criteria{.replication_factor = 3,
                                   .target_count = 1,
                                   .holders = holders,
@@ -149,7 +155,7 @@ TEST_F(ReplicaPlacementTest, EachSubstituteIndexHasItsOwnDistantTarget) {
                                   .substitute_index = index};
     target_ids.insert(get_worker_ids(workers_.select_targets(criteria)).at(0));
   }
-  EXPECT_GE(target_ids.size(), 7);
+  EXPECT_EQ(target_ids.size(), 3);
   EXPECT_THAT(target_ids, testing::Each(testing::AllOf(testing::Ge(167), testing::Le(835))));
 }
 

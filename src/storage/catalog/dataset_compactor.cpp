@@ -181,6 +181,7 @@ bool DatasetCompactor::start_next_merge(Compaction& compaction, const DatasetEnt
                                                          : get_merged_writer_id(dataset.id));
   blocks_.fill_locations(sources);
   command.set_writer_id(compaction.merge->writer_id);
+  for (const WorkerEntry* target : targets) *command.add_targets() = target->address;
   command.set_replication_factor(policy.replication_factor);
   *command.mutable_required_labels() = dataset.record.required_labels();
   *context_.workers.get_command(targets[0]->get_id()).add_merges() = std::move(command);

@@ -11,6 +11,17 @@ namespace {
 
 /// A search ends after this many workers, unless the best one would endanger the block.
 constexpr size_t kSampleSize = 128;
+// Each layout gives a worker six more peers from which its blocks can be repaired, and each substitute one
+// more receiver. Both add sets of workers whose simultaneous loss destroys data
+// (journal/decisions/replica-placement.md).
+constexpr size_t kWorkersPerLayout = 40;
+constexpr size_t kMaximumLayoutCount = 8;
+constexpr uint32_t kSubstituteCount = 8;  ///< For each set, with a single layout.
+constexpr uint32_t kLayoutSubstituteCount = 3;
+
+size_t count_layouts(size_t ring_size) {
+  return std::min((ring_size + kWorkersPerLayout - 1) / kWorkersPerLayout, kMaximumLayoutCount);
+}
 
 /// The disadvantages of a candidate, in order of decreasing importance.
 struct Penalty {
@@ -38,7 +49,10 @@ class TargetSearch {
  public:
   TargetSearch(std::span<const WorkerEntry* const> ring, size_t first_index, const TargetCriteria& criteria)
       : ring_(ring), first_index_(first_index), criteria_(criteria) {
-    const Fingerprint seed = combine_fingerprints(first_index, criteria.substitute_index.value_or(0));
+    const uint32_t substitute_count =
+        count_layouts(ring.size()) > 1 ? kLayoutSubstituteCount : kSubstituteCount;
+    const Fingerprint seed =
+        combine_fingerprints(first_index, criteria.substitute_index.value_or(0) % substitute_count);
     start_index_ = seed % ring.size();
     stride_ = (seed >> 32) % ring.size();
     while (std::gcd(stride_, ring.size()) != 1) ++stride_;
@@ -60,7 +74,7 @@ class TargetSearch {
     const bool is_spare = holders_.size() >= set_size;
     if (!criteria_.substitute_index) {
       for (size_t member = 0; member < set_size; ++member)
-        examine_worker(first_index_ + member * ring_.size() / set_size);
+        examine_worker(first_index_ + get_member_offset(member));
       for (size_t member = 0; is_spare && member < set_size; ++member)
         examine_worker(first_index_ + (2 * member + 1) * ring_.size() / (2 * set_size));
     }
@@ -74,6 +88,14 @@ class TargetSearch {
   }
 
  private:
+  /// With three members, the distances deviate by 2n, 2n + 1 and -4n - 1 in layout n, so none repeats.
+  size_t get_member_offset(size_t member) const {
+    const size_t layout = criteria_.layout_index % count_layouts(ring_.size());
+    if (layout == 0 || member == 0) return member * ring_.size() / criteria_.replication_factor;
+    return member * (ring_.size() / criteria_.replication_factor) +
+           (member % 2 == 1 ? 2 * layout : 4 * layout + 1);
+  }
+
   Penalty compute_penalty(size_t index) const {
     const WorkerEntry& worker = *ring_[index];
     Penalty penalty{.has_failed = contains_value(criteria_.failed_worker_ids, worker.get_id().value),

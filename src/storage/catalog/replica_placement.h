@@ -32,15 +32,17 @@ struct TargetCriteria {
   std::vector<uint32_t> failed_worker_ids;   ///< Selected after all others.
   /// Selects the replica set of this worker. Without it, consecutive selections rotate through all sets.
   std::optional<WorkerId> first_worker_id;
-  /// Ignores the members of that set, and selects one of its orders of substitutes.
+  /// Selects the distances between the members of the set. Any value is valid, and 0 gives equal ones.
+  uint32_t layout_index = 0;
+  /// Ignores the members of that set, and selects one of its orders of substitutes. Any value is valid.
   std::optional<uint32_t> substitute_index;
 };
 
 /// Returns up to `criteria.target_count` workers of `ring`, which is sorted by worker ID, best first.
 /// They and `criteria.holders` are in distinct failure domains.
 ///
-/// The replica set of `first_index` is that worker and those at equal distances around the ring. A member is
-/// replaced only by a worker that is healthier, in another rack or farther from the other replicas.
+/// The replica set of `first_index` is that worker and those at about equal distances around the ring. A
+/// member is replaced only by a worker that is healthier, in another rack or farther from the other replicas.
 std::vector<const WorkerEntry*> select_replica_targets(std::span<const WorkerEntry* const> ring,
                                                        size_t first_index, const TargetCriteria& criteria);
 

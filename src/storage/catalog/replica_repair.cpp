@@ -9,9 +9,6 @@ namespace {
 constexpr size_t kMaximumConcurrentCopyCount = 256;
 /// Bounds a call if the blocks find no target.
 constexpr size_t kMaximumStepRepairCount = 1000;
-/// The blocks of one replica set are repaired on this many workers. More would be faster, but each adds a
-/// set of workers whose simultaneous loss destroys data (journal/decisions/replica-placement.md).
-constexpr uint32_t kSubstituteCount = 8;
 constexpr Duration kRetryInterval = std::chrono::seconds(1);
 /// A worker has this time for its next result, plus that of its largest copy at the minimum rate.
 constexpr Duration kCopyResultTimeout = std::chrono::seconds(10);
@@ -20,7 +17,7 @@ constexpr double kMinimumCopyBytesPerSecond = 5e6;
 }  // namespace
 
 int select_first_source(BlockKey key, int source_count) {
-  return static_cast<int>(key.unique_id / kSubstituteCount % source_count);
+  return static_cast<int>((key.unique_id >> 32) % source_count);
 }
 
 std::vector<const WorkerEntry*> ReplicaRepair::find_keepers(const BlockEntry& block, uint32_t factor) const {
@@ -119,7 +116,7 @@ std::vector<const WorkerEntry*> ReplicaRepair::select_copy_targets(BlockKey key,
                           .holders = holders,
                           .failed_worker_ids = failed_worker_ids};
   if (!holders.empty()) criteria.first_worker_id = holders[0]->get_id();
-  if (!requirement.is_urgent) criteria.substitute_index = key.unique_id % kSubstituteCount;
+  if (!requirement.is_urgent) criteria.substitute_index = static_cast<uint32_t>(key.unique_id);
   std::ranges::copy(workers.select_targets(criteria), std::back_inserter(targets));
   // Every candidate has failed, so all are tried again in turn.
   if (!targets.empty() && contains_value(failed_worker_ids, targets.back()->get_id().value))

@@ -83,7 +83,7 @@ const WorkerTable::Ring& WorkerTable::get_ring(const std::vector<std::string>& r
   return ring;
 }
 
-std::vector<const WorkerEntry*> WorkerTable::select_targets(const TargetCriteria& criteria) {
+std::vector<const WorkerEntry*> WorkerTable::select_targets(TargetCriteria criteria) {
   const Ring& ring = get_ring(criteria.required_labels);
   const size_t first_index =
       criteria.first_worker_id
@@ -91,6 +91,7 @@ std::vector<const WorkerEntry*> WorkerTable::select_targets(const TargetCriteria
           : (std::exchange(rotation_, rotation_ + kRotationStep / criteria.replication_factor) *
              uint64_t{ring.size()}) >>
                 32;
+  if (!criteria.first_worker_id) criteria.layout_index = ++rotation_count_;
   return select_replica_targets(ring, first_index, criteria);
 }
 

@@ -32,7 +32,7 @@ class WorkerTable {
   bool is_draining(WorkerId worker_id) const { return draining_worker_ids_.contains(worker_id); }
 
   /// Applies select_replica_targets to the workers that have the required labels and are not draining.
-  std::vector<const WorkerEntry*> select_targets(const TargetCriteria& criteria);
+  std::vector<const WorkerEntry*> select_targets(TargetCriteria criteria);
 
   /// Returns the next command to a connected worker, for the caller to extend.
   wire::WorkerStorageCommand& get_command(WorkerId worker_id) { return commands_[worker_id]; }
@@ -51,6 +51,7 @@ class WorkerTable {
   std::map<std::vector<std::string>, Ring> cached_rings_;
   std::map<WorkerId, HealthState> health_states_;
   uint32_t rotation_ = 0;  ///< The position of the next replica set, in units of 2^-32 of a ring.
+  uint32_t rotation_count_ = 0;
   std::map<WorkerId, wire::WorkerStorageCommand> commands_;
 };
 

@@ -20,6 +20,7 @@ struct BlockWrite {
   std::vector<std::string> required_labels;
   bool is_checkpoint = false;  ///< A block of the same size will probably replace it soon.
   std::string grant;           ///< Of a client's upload.
+  std::vector<proto::WorkerAddress> preferred_targets;  ///< They precede the writer's own replica set.
 };
 
 using BlockCallback = std::function<void(Result<proto::BlockRef>)>;

@@ -70,7 +70,8 @@ Result<PendingOperation> merge_parts(TransferContext& context, const wire::Merge
                                      std::function<void(Result<proto::Part>)> on_merged) {
   BlockWrite write{.writer_id = command.block_writer_id(),
                    .replication_factor = command.replication_factor(),
-                   .required_labels = to_vector(command.required_labels())};
+                   .required_labels = to_vector(command.required_labels()),
+                   .preferred_targets = to_vector(command.targets())};
   if (!command.index_content().empty()) {
     const Payload content = make_payload(command.index_content());
     write.ranges = {content.bytes};

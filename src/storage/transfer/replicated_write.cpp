@@ -93,6 +93,7 @@ class ReplicatedWrite final : public Operation {
         is_checkpoint_(write.is_checkpoint),
         required_domain_count_(std::max<size_t>(write.replication_factor, 1)),
         required_labels_(std::move(write.required_labels)),
+        preferred_targets_(std::move(write.preferred_targets)),
         on_written_(std::move(on_written)),
         timer_(context.peers.get_loop()) {
     timer_.start_periodic(kStallCheckInterval, [this] { check_stalls(); });
@@ -153,8 +154,10 @@ class ReplicatedWrite final : public Operation {
       candidates[0].set_worker_id(context_.peers.get_local_worker_id());
       return candidates;
     }
-    const TransferContext::CachedTargets* cached = find_value(context_.cached_targets, required_labels_);
-    return cached == nullptr ? std::vector<proto::WorkerAddress>() : to_vector(cached->targets.workers());
+    std::vector<proto::WorkerAddress> candidates = preferred_targets_;
+    if (const auto* cached = find_value(context_.cached_targets, required_labels_))
+      std::ranges::copy(cached->targets.workers(), std::back_inserter(candidates));
+    return candidates;
   }
 
   /// Adds targets until enough failure domains have one that makes progress.
@@ -340,6 +343,7 @@ class ReplicatedWrite final : public Operation {
   bool is_checkpoint_;
   size_t required_domain_count_;
   std::vector<std::string> required_labels_;
+  std::vector<proto::WorkerAddress> preferred_targets_;
   BlockCallback on_written_;  ///< Empty once the write has finished.
   std::list<Target> targets_;
   std::map<uint32_t, size_t> furthest_chunk_counts_;  ///< By worker.
