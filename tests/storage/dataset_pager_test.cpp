@@ -104,6 +104,7 @@ TEST_F(DatasetPagerTest, RestartedWorkersReportEverythingAndOnlyTheGarbageIsDele
   EXPECT_TRUE(wait_for_file_count(4));
   // The leader has forgotten the replicas again, so each counts once.
   EXPECT_TRUE(wait_for_metric("replicas", 4));
+  EXPECT_TRUE(wait_for_metric("underreplicated_blocks", 0));
   expect_readable("a");
   expect_readable("b");
 }
@@ -139,7 +140,7 @@ TEST_F(DatasetPagerTest, RepairsTheReplicasOfALostWorkerAndDeletesThemAtItsRetur
   cluster_.stop_worker(worker_id);
   EXPECT_TRUE(wait_for_file_count(8 + lost_count));
   ASSERT_TRUE(wait_until_paged_out());
-  EXPECT_EQ(cluster_.get_metric("underreplicated_blocks"), 0);
+  EXPECT_TRUE(wait_for_metric("underreplicated_blocks", 0));
   cluster_.start_worker(worker_id);
   EXPECT_TRUE(wait_for_file_count(8));
   for (const char* name : {"a", "b", "c", "d"}) expect_readable(name);
@@ -151,7 +152,24 @@ TEST_F(DatasetPagerTest, RepairsAWorkerThatReturnsAtOnceWithoutItsReplicas) {
   cluster_.stop_worker(worker_id, /*notifies_catalog=*/false);
   std::filesystem::remove_all(cluster_.get_directory(worker_id));
   cluster_.start_worker(worker_id);
-  EXPECT_TRUE(wait_for_file_count(4));
+  // An operator waits for this metric before replacing the next disk.
+  ASSERT_TRUE(wait_for_metric("underreplicated_blocks", 0));
+  EXPECT_EQ(cluster_.count_block_files(), 4);
+}
+
+TEST_F(DatasetPagerTest, MissingReplicaCountsAsUnderreplicatedBeforeAPassReachesIt) {
+  write_paged_streams({"a"});
+  ASSERT_TRUE(wait_for_metric("underreplicated_blocks", 0));
+  // No pass can read this page.
+  cluster_.overwrite_metadata(
+      {cluster_.back_up_metadata().read_prefix(kPageKeyPrefix).entries.at(0).key, ""});
+  cluster_.fail_over_catalog();
+  EXPECT_TRUE(wait_for_metric("underreplicated_blocks", 0));
+  const uint32_t worker_id = find_holder();
+  cluster_.stop_worker(worker_id, /*notifies_catalog=*/false);
+  std::filesystem::remove_all(cluster_.get_directory(worker_id));
+  cluster_.start_worker(worker_id);
+  EXPECT_EQ(cluster_.get_metric("underreplicated_blocks"), 1);
 }
 
 TEST_F(DatasetPagerTest, RestartedWorkerFindsItsCorruptPagedOutReplica) {

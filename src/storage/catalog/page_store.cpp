@@ -239,8 +239,10 @@ void PageStore::add_metrics(std::map<std::string, double>& metrics) const {
   for (const auto& [worker_id, holder] : holders_) {
     const WorkerEntry* worker = context_.workers.find_worker(worker_id);
     const auto replica_count = static_cast<double>(holder.replica_count());
-    if (worker == nullptr || worker->has_failed_disk)
-      metrics["lockstep_storage_underreplicated_blocks"] += replica_count;
+    const uint64_t durable_count =
+        worker == nullptr || worker->has_failed_disk ? 0 : worker->durable_omitted_count;
+    metrics["lockstep_storage_underreplicated_blocks"] +=
+        std::max(0.0, replica_count - static_cast<double>(durable_count));
     if (worker == nullptr) continue;
     metrics["lockstep_storage_replicas"] += replica_count;
     metrics["lockstep_storage_replica_bytes"] += static_cast<double>(holder.size_bytes());

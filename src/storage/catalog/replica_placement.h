@@ -19,6 +19,7 @@ struct WorkerEntry {
   bool has_failed_disk = false;
   uint64_t incarnation = 0;
   uint64_t disk_id = 0;
+  uint64_t durable_omitted_count = 0;  ///< Of its paged-out replicas.
 
   WorkerId get_id() const { return {address.worker_id()}; }
 };

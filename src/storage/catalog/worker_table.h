@@ -18,6 +18,9 @@ class WorkerTable {
   /// The worker need not be connected.
   void set_health(WorkerId worker_id, HealthState health);
   void set_full(WorkerId worker_id, bool is_full) { workers_.at(worker_id).is_full = is_full; }
+  void set_durable_omitted_count(WorkerId worker_id, uint64_t count) {
+    workers_.at(worker_id).durable_omitted_count = count;
+  }
   /// A worker whose `status` is an error gets no replicas. Returns whether that has changed.
   bool set_disk_status(WorkerId worker_id, const Status& status);
   const std::map<WorkerId, Status>& get_disk_errors() const { return disk_errors_; }

@@ -34,6 +34,7 @@ OmittedReplicas OmittedReplicas::parse_file(std::string_view content) {
   omitted.position_ = file->position();
   for (int index = 0; index < file->writer_ids_size(); ++index)
     omitted.keys_.insert(omitted.keys_.end(), {file->writer_ids(index), file->unique_ids(index)});
+  omitted.nondurable_keys_ = omitted.keys_;
   return omitted;
 }
 
@@ -65,20 +66,24 @@ OmittedReplicas::Reports OmittedReplicas::execute_command(const wire::OmissionCo
   std::vector<wire::Replica> revealed;
   if (command.reveals_all()) {
     for (const BlockKey key : std::exchange(keys_, {})) revealed.push_back(describe_replica(key));
+    nondurable_keys_.clear();
   }
   for (const proto::BlockId& id : command.revealed_ids()) {
+    nondurable_keys_.erase(to_block_key(id));
     if (keys_.erase(to_block_key(id)) > 0) revealed.push_back(describe_replica(to_block_key(id)));
   }
   wire::WorkerStorageReport report;
   for (const wire::PagedReplicas& dataset : command.omitted_datasets()) {
     bool is_complete = true;
     for (const wire::Replica& expected : dataset.replicas()) {
-      const wire::Replica actual = describe_replica(to_block_key(expected.id()));
-      is_complete &=
+      const BlockKey key = to_block_key(expected.id());
+      const wire::Replica actual = describe_replica(key);
+      const bool has_size =
           actual.state() != wire::REPLICA_STATE_ABSENT && actual.size_bytes() >= expected.size_bytes();
-      keys_.insert(to_block_key(expected.id()));
-      if (actual.state() == wire::REPLICA_STATE_UNSYNCED)
-        unverified_keys_.insert(to_block_key(expected.id()));
+      is_complete &= has_size;
+      keys_.insert(key);
+      set_durable(key, has_size && actual.state() == wire::REPLICA_STATE_DURABLE, report);
+      if (has_size && actual.state() != wire::REPLICA_STATE_DURABLE) unverified_keys_.insert(key);
     }
     if (!is_complete) report.add_incomplete_dataset_names(dataset.dataset_name());
   }
@@ -87,9 +92,30 @@ OmittedReplicas::Reports OmittedReplicas::execute_command(const wire::OmissionCo
     has_changed_ |= command.position().SerializeAsString() != position_.SerializeAsString();
     position_ = command.position();
   }
-  if (command.continues_inventory()) return make_inventory_pages(revealed, identity);
-  report.mutable_replicas()->Add(revealed.begin(), revealed.end());
-  return report.ByteSizeLong() > 0 ? Reports{report} : Reports();
+  Reports reports{report};
+  if (command.continues_inventory()) {
+    reports = make_inventory_pages(revealed, identity);
+  } else {
+    reports[0].mutable_replicas()->Add(revealed.begin(), revealed.end());
+  }
+  if (reports.back().ByteSizeLong() == 0) return {};
+  reports.back().set_durable_omitted_count(count_durable_replicas());
+  return reports;
+}
+
+void OmittedReplicas::set_durable(BlockKey key, bool is_durable, wire::WorkerStorageReport& report) {
+  if (!contains(key)) return;
+  if (is_durable) {
+    nondurable_keys_.erase(key);
+  } else {
+    nondurable_keys_.insert(key);
+  }
+  report.set_durable_omitted_count(count_durable_replicas());
+}
+
+void OmittedReplicas::reset_durability(wire::WorkerStorageReport& report) {
+  nondurable_keys_ = keys_;
+  if (!keys_.empty()) report.set_durable_omitted_count(0);
 }
 
 std::optional<BlockKey> OmittedReplicas::take_unverified_key() {

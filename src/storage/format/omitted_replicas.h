@@ -31,9 +31,15 @@ class OmittedReplicas {
   /// Returns an omitted replica that was not durable when the catalog named it. The worker has to verify it,
   /// because the catalog orders that only for resident blocks.
   std::optional<BlockKey> take_unverified_key();
+  /// Records whether the replica is complete and durable, if it is omitted, and adds the count to `report`.
+  void set_durable(BlockKey key, bool is_durable, wire::WorkerStorageReport& report);
+  void reset_durability(wire::WorkerStorageReport& report);
 
  private:
+  uint64_t count_durable_replicas() const { return keys_.size() - nondurable_keys_.size(); }
+
   std::set<BlockKey> keys_;
+  std::set<BlockKey> nondurable_keys_;  ///< A subset of `keys_`.
   std::set<BlockKey> unverified_keys_;
   wire::PagingPosition position_;
   bool has_changed_ = false;

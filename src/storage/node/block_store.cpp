@@ -293,6 +293,7 @@ Status BlockStore::probe_disk() {
 
 void BlockStore::reset_verification() {
   for (auto& [key, entry] : entries_) entry.needs_verification = entry.is_verified;
+  omitted_replicas_.reset_durability(report_);
 }
 
 void BlockStore::probe_replica(BlockKey key) { *report_.add_probed_replicas() = describe_replica(key); }
@@ -363,8 +364,10 @@ uint64_t BlockStore::verify_omitted_replica() {
   const int report_count = report_.replicas_size();
   const Result<BlockPrefix> prefix = verify_replica(*key);
   // The catalog needs a pass over its pages to identify the replica, so it learns only of damage.
-  if (prefix.ok() && prefix->size_bytes == size_bytes)
+  if (prefix.ok() && prefix->size_bytes == size_bytes) {
     report_.mutable_replicas()->DeleteSubrange(report_count, report_.replicas_size() - report_count);
+    omitted_replicas_.set_durable(*key, true, report_);
+  }
   return std::max(size_bytes, kMinimumScrubCostBytes);
 }
 
@@ -403,6 +406,7 @@ wire::Replica BlockStore::describe_replica(BlockKey key) const {
 
 void BlockStore::report_replica(BlockKey key) {
   if (key.writer_id != kTemporaryWriterId) *report_.add_replicas() = describe_replica(key);
+  omitted_replicas_.set_durable(key, false, report_);  // Until the catalog's next pass names it again.
 }
 
 }  // namespace lockstep::storage

@@ -44,7 +44,7 @@ class BlockStore {
   Status verify_complete_replica(const proto::BlockRef& block);
   /// Atomically and durably replaces the replica of `key` by a synced temporary block.
   Status install_copy(BlockKey temporary_key, BlockKey key, uint64_t first_sequence_number);
-  /// Makes every replica count as unsynced until verify_replica has read it again. Reports nothing.
+  /// Makes every replica count as unsynced until verify_replica has read it again. Reports no replica.
   void reset_verification();
   /// Fails if the file system or its device no longer works.
   Status probe_disk();

@@ -98,11 +98,21 @@ void SimulatedBlockStore::execute_omission_command(const wire::OmissionCommand& 
   }
   while (const std::optional<BlockKey> key = omitted_replicas_.take_unverified_key()) {
     kernel.count_branch("omitted replica verified");
-    kernel.schedule_action(lifetime_, kernel.draw_duration(1ms, 500ms),
-                           [this, key] { run_on_disk(lifetime_, [this, key] { detect_corruption(*key); }); });
+    kernel.schedule_action(lifetime_, kernel.draw_duration(1ms, 500ms), [this, key] {
+      run_on_disk(lifetime_, [this, key] { verify_omitted_replica(*key); });
+    });
   }
   if (kernel.draw_boolean(0.5))
     disk_.omission_file = omitted_replicas_.take_file_content().value_or(disk_.omission_file);
+}
+
+void SimulatedBlockStore::verify_omitted_replica(BlockKey key) {
+  detect_corruption(key);
+  if (find_replica(key) == nullptr) return;
+  disk_.replicas.at(key).is_verified = true;
+  wire::WorkerStorageReport report;
+  omitted_replicas_.set_durable(key, true, report);
+  send_report_(report);
 }
 
 void SimulatedBlockStore::handle_command(const wire::WorkerStorageCommand& command) {

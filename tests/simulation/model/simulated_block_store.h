@@ -70,6 +70,7 @@ class SimulatedBlockStore {
   void execute_command(const storage::wire::WorkerStorageCommand& command);
   void execute_omission_command(const storage::wire::OmissionCommand& command);
   storage::wire::Inventory get_identity() const;
+  void verify_omitted_replica(storage::BlockKey key);
   void reset_verification();
   void report_disk_status();
   bool accepts_writer(const storage::wire::SegmentReplica& target, uint64_t stream_writer_id) const;
