@@ -22,6 +22,10 @@ def measure_seconds(function: Callable[[], object]) -> float:
     return time.monotonic() - start_time
 
 
+def measure_job_seconds(cluster: LocalCluster) -> float:
+    return measure_seconds(lambda: cluster.run("run", "--ranks", 1, "--", "true"))
+
+
 def read_resident_megabytes(pid: int, kind: str = "VmRSS") -> int:
     lines = Path(f"/proc/{pid}/status").read_text().splitlines()
     return next(int(line.split()[1]) for line in lines if line.startswith(kind)) // 1000
@@ -31,7 +35,7 @@ def measure_cluster(cluster: LocalCluster, scan_count: int) -> None:
     for _ in range(3):
         time.sleep(3)
         cluster.kill_node(cluster.get_leader_name())
-        print(f"failover: {measure_seconds(lambda: cluster.run('run', '--ranks', 1, '--', 'true')):.2f} s")
+        print(f"failover: {measure_job_seconds(cluster):.2f} s")
         cluster.start()
     if scan_count > 0:
         scan_name = f"beamline/{scan_count // 2:07}"
@@ -43,7 +47,7 @@ def measure_cluster(cluster: LocalCluster, scan_count: int) -> None:
         ]:
             print(f"{' '.join(arguments)}: {measure_seconds(lambda: cluster.run(*arguments)):.3f} s")
     time.sleep(20)  # The audit has begun.
-    seconds = sorted(measure_seconds(lambda: cluster.run("run", "--ranks", 1, "--", "true")) for _ in range(21))
+    seconds = sorted(measure_job_seconds(cluster) for _ in range(21))
     print(f"a job: median {seconds[10]:.3f} s, maximum {seconds[-1]:.3f} s")
     metrics = cluster.get_status()["metrics"]
     print(f"leader: {metrics['process_max_resident_memory_bytes'] / 1e6:.0f} MB", end=", ")
@@ -68,7 +72,8 @@ def main() -> None:
             for number in (1, 2, 3):
                 cluster.kill_node(f"coordinator-{number}")
             command = [BUILD_DIRECTORY / "bin/bench-catalog", "--scans", options.scans]
-            command += ["--resident"] * options.resident + ["--store-in", directory / "nodes/coordinator-1.toml"]
+            command += ["--store-in", directory / "nodes/coordinator-1.toml"]
+            command += ["--resident"] if options.resident else []
             print(f"storing: {measure_seconds(lambda: run_program(*command, timeout_seconds=None)):.0f} s")
             print(f"start: {measure_seconds(cluster.start):.1f} s")
             wait_until(cluster.get_status)
