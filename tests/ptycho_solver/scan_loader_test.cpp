@@ -98,6 +98,7 @@ class ScanLoaderTest : public testing::Test {
     EXPECT_EQ(holdings.item_frames.size(), expected.size());
     EXPECT_EQ(holdings.item_frames.rbegin()->first + 1, expected.size());
     for (const auto& [id, indices] : holdings.item_frames) EXPECT_EQ(indices.size(), 1) << "item " << id;
+    EXPECT_EQ(holdings.scan.position_extent, (Position{2 * kSide - 2, 2 * kSide - 2}));
     EXPECT_EQ(holdings.scan.frame_count, expected.size());
     EXPECT_EQ(holdings.scan.rejection_count, 1);
     EXPECT_EQ(holdings.scan.duplicate_count, 1);
@@ -121,6 +122,20 @@ TEST_F(ScanLoaderTest, DecodesCountsAgainIfAnotherFrameHasFractions) {
 TEST_F(ScanLoaderTest, ExchangesFramesWhosePositionsWereNotPlanned) {
   stage_.has_late_positions = true;
   expect_screened_frames(load_on_nodes({2, 1, 3, 1}));
+}
+
+TEST_F(ScanLoaderTest, ScreensWithoutTheFramesThatGetNoPosition) {
+  stage_.has_late_positions = true;
+  // With these frames, the pixel would not be hot in most.
+  const auto placed_frames = frames_;
+  for (uint64_t index = kSide * kSide; index < 5 * kSide * kSide; ++index) {
+    (frames_[index] = frames_[0])[kHotPixel] = 0;
+    stage_.unknown_position_indices.insert(index);
+  }
+  Holdings holdings = load_on_nodes({2, 1, 3, 1});
+  frames_ = placed_frames;
+  holdings.scan.rejection_count -= stage_.unknown_position_indices.size();
+  expect_screened_frames(holdings);
 }
 
 TEST_F(ScanLoaderTest, DividesTheFramesAgainAfterAnEarlyEnd) {

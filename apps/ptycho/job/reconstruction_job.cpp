@@ -9,7 +9,6 @@
 #include "ptycho/formats/files/probe_file.h"
 #include "ptycho/formats/input_error.h"
 #include "ptycho/job/rank_range.h"
-#include "ptycho/records/frame_ranges.h"
 #include "ptycho/records/input_records.h"
 #include "ptycho/records/scan_plan.h"
 #include "ptycho/stages/beam_stages.h"
@@ -22,14 +21,19 @@ namespace {
 /// Filtering a frame costs about as much as two of its 300 updates.
 constexpr uint32_t kRanksPerFilterSlot = 64;
 
-Result<FilterPlan> make_filter_plan(const ScanDescription& description, const ReconstructionOptions& options,
-                                    uint32_t rank_count) {
-  FilterPlan plan{.metadata = description.metadata, .options = options.parameters.filter};
+struct JobPlan : FilterPlan {
+  std::vector<Position> positions;
+};
+
+Result<JobPlan> make_job_plan(const ScanDescription& description, const ReconstructionOptions& options,
+                              uint32_t rank_count) {
+  JobPlan plan{{.metadata = description.metadata, .options = options.parameters.filter}};
   if (!options.mask_path.empty()) LOCKSTEP_RETURN_IF_ERROR(apply_mask_file(options.mask_path, plan.metadata));
   LOCKSTEP_ASSIGN_OR_RETURN(plan.geometry, make_scan_geometry(plan.metadata, options.parameters.geometry));
   // Reports an invalid filter option before a task does.
   LOCKSTEP_RETURN_IF_ERROR(FrameFilter::create(plan.metadata, plan.geometry, plan.options).status());
   plan.positions = convert_to_positions(plan.geometry, description.translations);
+  plan.position_count = plan.positions.size();
   std::vector<Position> known_positions = plan.positions;
   std::erase_if(known_positions, [](Position position) { return std::isnan(position.row); });
   LOCKSTEP_RETURN_IF_ERROR(check_positions(known_positions, plan.geometry));
@@ -64,30 +68,27 @@ StageIndex add_beam_stages(Job& job, const StoredScan& scan, const Program& prog
   return job.add_stage({.program = program, .function = kLocateBeamFunctionName, .inputs = {{profiles}}});
 }
 
-/// Returns the stage whose output is partitioned by tile.
-Result<StageIndex> add_filter_stages(Job& job, const StoredScan& scan, const FilterPlan& plan,
+/// Returns the filter stage. With late positions, the stage that reads them follows it.
+Result<StageIndex> add_filter_stages(Job& job, const StoredScan& scan, const JobPlan& plan,
                                      const ReconstructionOptions& options, Program program) {
   program.files[kFilterPlanFileName] = encode_filter_plan(plan);
+  program.files[kPositionFileName] = to_string_view(std::as_bytes(std::span(plan.positions)));
   std::vector<Input> inputs{{StreamSource{scan.get_name()}}};
   if (needs_beam_search(plan, options))
     inputs.push_back({.source = add_beam_stages(job, scan, program), .is_broadcast = true});
-  const uint32_t partition_count = plan.partitions_by_index
-                                       ? FrameRanges(plan.positions.size()).get_partition_count()
-                                       : ScanPlan{.grid = plan.grid}.get_partition_count();
-  const bool has_positions = !plan.positions.empty();
   LOCKSTEP_ASSIGN_OR_RETURN(
       Stage filter_stage,
       apply_user_filter(options.user_code, {.program = program,
                                             .function = kFilterFunctionName,
                                             .inputs = std::move(inputs),
-                                            .output_partition_count = has_positions ? partition_count : 0}));
+                                            .output_partition_count = plan.get_partition_count()}));
   const StageIndex filter = job.add_stage(std::move(filter_stage));
-  if (has_positions) return filter;
-  return job.add_stage(
-      {.program = program,
-       .function = kJoinFunctionName,
-       .inputs = {{filter}, {.source = StreamSource{scan.get_description_name()}, .is_broadcast = true}},
-       .output_partition_count = partition_count});
+  if (!plan.positions.empty()) return filter;
+  job.add_stage({.program = program,
+                 .function = kPositionsFunctionName,
+                 .inputs = {{.source = StreamSource{scan.get_description_name()}, .is_broadcast = true}},
+                 .process_count = 1});
+  return filter;
 }
 
 Settings complete_settings(Settings settings, const FilterPlan& plan, uint32_t rank_count) {
@@ -143,7 +144,7 @@ Result<ReconstructionJob> make_reconstruction_job(Client& client, const StoredSc
                               description.get_frame_count());
   }
   const uint32_t rank_count = ranks.maximum;
-  LOCKSTEP_ASSIGN_OR_RETURN(const FilterPlan plan, make_filter_plan(description, options, rank_count));
+  LOCKSTEP_ASSIGN_OR_RETURN(const JobPlan plan, make_job_plan(description, options, rank_count));
   const ScanGeometry& geometry = plan.geometry;
   LOCKSTEP_ASSIGN_OR_RETURN(const std::optional<Probe> probe,
                             select_initial_probe(options.probe_path, geometry.frame_shape));
@@ -169,11 +170,14 @@ Result<ReconstructionJob> make_reconstruction_job(Client& client, const StoredSc
   UploadedDataset probe_records;
   probe_records.partitions.resize(1);
   if (probe) probe_records.partitions[0].push_back(encode_probe_record(*probe));
-  const ScanPlan scan_plan{geometry.frame_shape, plan.grid, defers_probe, plan.positions};
+  const ScanPlan scan_plan{geometry.frame_shape, plan.grid, defers_probe, plan.positions,
+                           plan.positions.empty()};
   std::vector<Input> inputs{
       {.source = tiles, .is_batched = !is_live || parameters.window.open_socket_count > 0},
       {.source = std::move(probe_records), .is_broadcast = true},
       {.source = UploadedDataset{{{encode_scan_plan(scan_plan)}}}, .is_broadcast = true}};
+  if (scan_plan.has_late_positions)
+    inputs.push_back({.source = StageIndex{tiles.value + 1}, .is_broadcast = true, .is_batched = true});
   job.add_stage({.kind = StageKind::kGang,
                  .program = program,
                  .function = kSolverFunctionName,

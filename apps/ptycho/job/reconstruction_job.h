@@ -1,4 +1,4 @@
-// The job that turns a stored scan into an image: filter, join positions, batch by tile, solve.
+// The job that turns a stored scan into an image: filter, batch by tile, solve.
 #pragma once
 
 #include "ptycho/filter/frame_filter.h"

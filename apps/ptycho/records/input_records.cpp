@@ -142,7 +142,7 @@ void encode_frame_record(uint64_t frame_index, Position position, FrameShape sha
   encode_frame_record(frame_index, position, shape, counts, record);
 }
 
-void set_frame_record_position(Position position, std::string& record) {
+void set_frame_record_position(Position position, MutableByteSpan record) {
   constexpr size_t kOffset = sizeof(kSolverRecordVersion) + sizeof(InputRecordKind) + sizeof(uint64_t);
   LOCKSTEP_CHECK(record.size() >= kOffset + sizeof(position));
   std::memcpy(&record[kOffset], &position, sizeof(position));

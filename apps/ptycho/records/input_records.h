@@ -36,7 +36,12 @@ void encode_frame_record(uint64_t frame_index, Position position, FrameShape sha
 inline size_t get_maximum_record_size_bytes(FrameShape shape) { return 5 * shape.pixel_count() + 1024; }
 
 /// Replaces the position in a result of encode_frame_record.
-void set_frame_record_position(Position position, std::string& record);
+void set_frame_record_position(Position position, MutableByteSpan record);
+inline void set_frame_record_position(Position position, std::string& record) {
+  set_frame_record_position(position, std::as_writable_bytes(std::span(record)));
+}
+
+inline constexpr std::string_view kNoPositionReason = "no_position";
 
 /// Returns the record of a frame that the filter rejected. `reason` is a short name such as "blank".
 std::string encode_rejection_record(uint64_t frame_index, std::string_view reason);

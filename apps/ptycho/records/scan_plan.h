@@ -12,6 +12,8 @@ namespace lockstep::ptycho {
 inline constexpr size_t kFrameInputIndex = 0;
 inline constexpr size_t kProbeInputIndex = 1;
 inline constexpr size_t kPlanInputIndex = 2;
+/// With ScanPlan::has_late_positions: another plan, of which only the positions count.
+inline constexpr size_t kLatePlanInputIndex = 3;
 
 struct ScanPlan {
   FrameShape frame_shape;
@@ -20,6 +22,8 @@ struct ScanPlan {
   bool is_probe_deferred = false;
   /// By frame index; NaN for a frame without one. Empty if they are known only after the scan.
   std::vector<Position> positions;
+  /// Whether the frames' records lack their positions. They are then in any partitions, if copies share one.
+  bool has_late_positions = false;
 
   /// Of the frames' input. A frame is in the partition that `grid` gives for its position in `positions`.
   uint32_t get_partition_count() const { return grid.get_partition_count() + 1; }

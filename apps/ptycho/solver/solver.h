@@ -12,6 +12,7 @@ namespace lockstep::ptycho {
 ///     in the partitions that the plan gives.
 ///   Input 1 (broadcast): at most one probe record. Without one, the probe is estimated.
 ///   Input 2 (broadcast): encode_scan_plan.
+///   Input 3 (broadcast, only with late positions): the same, with the positions.
 ///   Output: records for read_solver_result.
 /// The result depends only on the set of input records and on the parameters.
 Status run_solver(Gang& gang);

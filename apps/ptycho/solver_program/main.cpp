@@ -11,7 +11,7 @@ int main() {
       {.task_functions = {{kMeasureBeamFunctionName, run_measure_beam_task},
                           {kLocateBeamFunctionName, run_locate_beam_task},
                           {kFilterFunctionName, run_filter_task},
-                          {kJoinFunctionName, run_join_task}},
+                          {kPositionsFunctionName, run_positions_task}},
        .gang_functions = {{kSolverFunctionName, run_solver}, {kWireUpFunctionName, run_wire_up_rank}}});
   fmt::print(stderr, "{} is started by Lockstep's workers; use `lockstep reconstruct`\n", kSolverProgramName);
   return EXIT_FAILURE;

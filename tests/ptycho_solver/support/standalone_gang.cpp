@@ -89,8 +89,18 @@ struct BatchedInput {
       }
     }
     std::ranges::copy(stage.missing_positions, std::back_inserter(plan.positions));
-    if (stage.has_late_positions) plan.positions.clear();
-    plan.grid.tiles_per_side = 8;
+    if (stage.has_late_positions) {
+      for (const uint64_t index : stage.unknown_position_indices) plan.positions.at(index) = {NAN, NAN};
+      late_plan_record = encode_scan_plan(plan);
+      plan.positions.clear();
+      plan.has_late_positions = true;
+      for (auto& [bytes, view] : records) {
+        std::string& record = unplaced_records.emplace_back(to_string_view(bytes));
+        if (view.is_frame()) set_frame_record_position({}, record);
+        bytes = to_bytes(record);
+      }
+    }
+    plan.grid = {.tile_height = 24, .tile_width = 24, .tiles_per_side = 8};
     plan_record = encode_scan_plan(plan);
     batches.assign(kBatchCount, std::vector<std::vector<ByteSpan>>(plan.get_partition_count()));
     for (size_t index = 0; const auto& [bytes, view] : records) {
@@ -101,6 +111,8 @@ struct BatchedInput {
   }
 
   std::string plan_record;
+  std::string late_plan_record;
+  std::deque<std::string> unplaced_records;
   std::vector<std::vector<std::vector<ByteSpan>>> batches;  ///< The records of each partition of each batch.
 };
 
@@ -121,6 +133,7 @@ class StandaloneGang final : public Gang {
   /// Reads the probe or the plan.
   std::unique_ptr<RecordReader> open_input(size_t input_index) override {
     if (input_index == kPlanInputIndex) return make_memory_reader({to_bytes(input_.plan_record)});
+    if (input_index == kLatePlanInputIndex) return make_memory_reader({to_bytes(input_.late_plan_record)});
     if (input_index >= stage_.inputs.size()) return make_memory_reader({});
     return make_memory_reader({to_bytes(stage_.inputs[input_index].partitions.at(0).at(0))});
   }

@@ -1,6 +1,8 @@
 // A Gang without a cluster: its input is in memory, and its output and checkpoints are files.
 #pragma once
 
+#include <set>
+
 #include "lockstep/collectives.h"
 #include "lockstep/gang.h"
 #include "lockstep/job.h"
@@ -28,7 +30,8 @@ struct StandaloneStage {
   /// Each node's first rank calls it in every round, with the arguments of Gang::report_work.
   std::function<void(uint32_t node_index, double frame_count, Duration busy_duration)> on_work_reported;
   std::function<void(const Progress&)> on_progress_reported;
-  bool has_late_positions = false;          ///< Whether the plan lacks the positions.
+  bool has_late_positions = false;              ///< Whether only a second plan has the positions.
+  std::set<uint64_t> unknown_position_indices;  ///< The frames for which that plan has none.
   std::vector<Position> missing_positions;  ///< Of planned frames that follow the last one, and never arrive.
 };
 

@@ -1,6 +1,7 @@
 #include "ptycho/solver/input/scan_loader.h"
 
 #include "ptycho/solver/input/frame_exchange.h"
+#include "ptycho/solver/input/late_positions.h"
 #include "ptycho/solver/input/planned_share.h"
 #include "ptycho/solver/input/round_links.h"
 #include "ptycho/solver/model/fit_diagnosis.h"
@@ -97,6 +98,7 @@ Result<LoadedScan> load_scan(Gang& gang, const ScanPlan& plan, bool shares_frame
   }
   if (shares_frames) LOCKSTEP_RETURN_IF_ERROR(open_round_links(gang.communicator(), layout));
   LOCKSTEP_ASSIGN_OR_RETURN(NodeInput input, read_node_input(gang, layout));
+  if (layout.has_late_positions) LOCKSTEP_RETURN_IF_ERROR(apply_late_positions(gang, input));
   if (layout.is_probe_deferred) {
     LOCKSTEP_ASSIGN_OR_RETURN(loaded.given, load_given_probe(gang, layout.frame_shape));
   }

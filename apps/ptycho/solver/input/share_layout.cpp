@@ -16,7 +16,8 @@ constexpr double kMaximumMemoryFraction = 0.5;
 struct PlanHeader {
   FrameShape frame_shape;
   uint64_t frame_count = 0;
-  uint64_t is_probe_deferred = 0;
+  uint32_t is_probe_deferred = 0;
+  uint32_t has_late_positions = 0;
 };
 
 /// What read_node_input reserves for a frame, whose pixel type and compressed size are not known yet.
@@ -105,11 +106,12 @@ Result<NodeCapacity> measure_capacity(Communicator& communicator, size_t frame_s
 Result<ShareLayout> plan_share_layout(Communicator& communicator, const ScanPlan& plan, bool shares_frames) {
   const TimelineSpan span(communicator, "plan_layout");
   PlanHeader header;
-  if (communicator.rank() == 0) header = {plan.frame_shape, plan.positions.size(), plan.is_probe_deferred};
+  if (communicator.rank() == 0)
+    header = {plan.frame_shape, plan.positions.size(), plan.is_probe_deferred, plan.has_late_positions};
   using HeaderSum = PendingSum<uint64_t, PlanHeader>;
   LOCKSTEP_ASSIGN_OR_RETURN(HeaderSum sum, HeaderSum::start(communicator, header));
   LOCKSTEP_ASSIGN_OR_RETURN(header, sum.wait());
-  ShareLayout layout{header.frame_shape, header.is_probe_deferred != 0};
+  ShareLayout layout{header.frame_shape, header.is_probe_deferred != 0, header.has_late_positions != 0};
   if (header.frame_count == 0) return layout;
 
   LOCKSTEP_ASSIGN_OR_RETURN(const auto capacities, gather_capacities(communicator, header.frame_shape));

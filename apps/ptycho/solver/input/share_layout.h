@@ -20,6 +20,7 @@ struct PlannedFrame {
 struct ShareLayout {
   FrameShape frame_shape;
   bool is_probe_deferred = false;
+  bool has_late_positions = false;
   /// The holders if every planned frame were used. Empty if the plan has no positions, or if a node lacks the
   /// address space for the largest frames.
   std::span<WorkGroup> groups;

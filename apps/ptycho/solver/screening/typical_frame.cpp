@@ -87,15 +87,15 @@ std::vector<uint32_t> find_zeroed_gaps(const IntensityImage& image) {
 
 }  // namespace
 
-void PixelSums::add_frame(InputRecordKind kind, std::span<const NonzeroPixel> pixels) {
+void PixelSums::add_multiple(InputRecordKind kind, std::span<const NonzeroPixel> pixels, uint32_t factor) {
   pixels_.resize(shape_.pixel_count());
   gain_votes_.resize(kGainExponentCount);
-  ++frame_count_;
-  if (kind != InputRecordKind::kCountFrame) ++gain_votes_[find_gain_exponent(pixels)];
+  frame_count_ += factor;
+  if (kind != InputRecordKind::kCountFrame) gain_votes_[find_gain_exponent(pixels)] += factor;
   for (const auto [index, intensity] : pixels) {
-    pixels_[index].level_sum += convert_to_level(gain_ * intensity);
-    pixels_[index].invalid_count += intensity < 0;
-    pixels_[index].flag_count += is_possible_flag(intensity);
+    pixels_[index].level_sum += factor * convert_to_level(gain_ * intensity);
+    pixels_[index].invalid_count += intensity < 0 ? factor : 0;
+    pixels_[index].flag_count += is_possible_flag(intensity) ? factor : 0;
   }
 }
 

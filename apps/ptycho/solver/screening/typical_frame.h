@@ -30,7 +30,12 @@ class PixelSums {
 
   FrameShape get_shape() const { return shape_; }
   /// `pixels` are those of a frame with this shape.
-  void add_frame(InputRecordKind kind, std::span<const NonzeroPixel> pixels);
+  void add_frame(InputRecordKind kind, std::span<const NonzeroPixel> pixels) {
+    add_multiple(kind, pixels, 1);
+  }
+  void remove_frame(InputRecordKind kind, std::span<const NonzeroPixel> pixels) {
+    add_multiple(kind, pixels, UINT32_MAX);
+  }
   void add_sums(const PixelSums& other);
   /// Collective. Returns the typical frame of all ranks' sums, with the gain that their frames call for. It
   /// has pixels only with `needs_pixels`.
@@ -43,6 +48,9 @@ class PixelSums {
     uint32_t invalid_count = 0;
     uint32_t flag_count = 0;
   };
+
+  /// The sums are modulo 2^32.
+  void add_multiple(InputRecordKind kind, std::span<const NonzeroPixel> pixels, uint32_t factor);
 
   FrameShape shape_;
   float gain_;
