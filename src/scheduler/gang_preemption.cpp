@@ -59,10 +59,11 @@ bool SchedulingPass::preempt_gangs(const WaitingGang& gang, const SlotSources& s
     const RunningGang& other = *victim.gang;
     const bool awaits_checkpoint = other.checkpoint_interval && other.save_time < *start_time &&
                                    std::max(now_, other.save_time + *other.checkpoint_interval) < deadline;
-    if (awaits_checkpoint) continue;
+    const bool ends_soon = other.expected_end_time && std::max(now_, *other.expected_end_time) < deadline;
+    if (awaits_checkpoint || ends_soon) continue;
     const JobId job_id = gang.reservation.stage.job_id;
     add_preemption(other.stage,
-                   other.job->policy.priority < gang.job->policy.priority
+                   may_preempt_by_priority(*gang.job, *other.job, other.progress) && !victim.is_protected
                        ? fmt::format("job {} has a higher priority and needs its slots", job_id)
                        : fmt::format("job {} needs the slots that its account guarantees", job_id));
   }

@@ -114,4 +114,45 @@ void SchedulingPass::release_unhealthy_slots(WaitingGang& gang) {
   }
 }
 
+Duration SchedulingPass::estimate_restart_gain(const RunningGang& gang) {
+  const uint32_t maximum_count = gang.maximum_rank_count * gang.rank_resources.core_count;
+  // One restart for each checkpoint ensures progress, whatever the estimate.
+  if (!gang.expected_end_time || gang.progress.preemption_count > 0 || gang.progress.is_last_attempt ||
+      gang.slot_count >= kSufficientSizeFraction * maximum_count)
+    return {};
+  const Duration remaining = *gang.expected_end_time - now_;
+  const auto estimate_gain = [&](uint32_t slot_count) {
+    const double size_ratio = static_cast<double>(gang.slot_count) / slot_count;
+    if (size_ratio > kSufficientSizeFraction) return Duration();
+    return remaining - kRestartDuration -
+           from_seconds(to_seconds(remaining + (now_ - gang.save_time)) * size_ratio);
+  };
+  const auto precedes_restart = [&](const auto& entry) {
+    const WaitingGang& other = entry.second;
+    return other.request.is_ready && other.state != GangWaitState::kExceedsLiveCapacity &&
+           other.reservation.priority >= gang.job->get_priority();
+  };
+  if (estimate_gain(maximum_count) <= Duration() || std::ranges::any_of(queues_.gangs, precedes_restart))
+    return {};
+  WaitingGang addition;
+  addition.job = addition.reservation.job = gang.job;
+  addition.request = {.rank_count = gang.maximum_rank_count,
+                      .minimum_rank_count = 1,
+                      .shrink_severity = 0,
+                      .rank_resources = gang.rank_resources,
+                      .shrinks_at_once = true};
+  addition.reservation.rank_resources = gang.rank_resources;
+  addition.reservation.priority = gang.job->get_priority();
+  addition.reservation.progress = gang.progress;
+  addition.reservation.is_ready = true;
+  return estimate_gain(gang.slot_count + select_slot_count(addition, maximum_count - gang.slot_count));
+}
+
+void SchedulingPass::grow_gang() {
+  std::pair<Duration, StageKey> best;
+  for (const auto& [allocation_id, gang] : ledger_.get_gangs())
+    best = std::max(best, {estimate_restart_gain(gang), gang.stage});
+  if (best.first > Duration()) add_preemption(best.second, "it restarts with more ranks");
+}
+
 }  // namespace lockstep::scheduling

@@ -111,6 +111,13 @@ struct Scheduler::State {
     return entry->second;
   }
 
+  scheduling::RunningGang* find_running_gang(StageKey stage) {
+    for (const AllocationId allocation_id : get_job(stage.job_id).gangs) {
+      if (scheduling::RunningGang& gang = ledger.get_gang(allocation_id); gang.stage == stage) return &gang;
+    }
+    return nullptr;
+  }
+
   scheduling::UserShare& get_or_add_share(const std::string& user) {
     return shares.try_emplace(user, options.usage_half_life).first->second;
   }
@@ -460,11 +467,16 @@ std::vector<WorkerId> Scheduler::list_reservation_workers(StageKey stage, size_t
 }
 
 void Scheduler::record_gang_checkpoint(StageKey stage) {
-  for (const AllocationId allocation_id : state_->get_job(stage.job_id).gangs) {
-    scheduling::RunningGang& gang = state_->ledger.get_gang(allocation_id);
-    if (gang.stage == stage) state_->ledger.record_checkpoint(gang);
-  }
+  if (scheduling::RunningGang* gang = state_->find_running_gang(stage))
+    state_->ledger.record_checkpoint(*gang);
   state_->has_changed |= !state_->queues.gangs.empty() || !state_->queues.tasks.empty();
+}
+
+void Scheduler::record_gang_progress(StageKey stage, double completed_fraction, uint32_t maximum_rank_count) {
+  scheduling::RunningGang* gang = state_->find_running_gang(stage);
+  if (gang == nullptr) return;
+  gang->maximum_rank_count = maximum_rank_count;
+  state_->ledger.record_progress(*gang, completed_fraction);
 }
 
 void Scheduler::release_allocation(AllocationId allocation_id) {
@@ -538,7 +550,7 @@ SchedulingDecisions Scheduler::make_decisions(TimePoint now) {
     state.apply_restored_state(*restored, now);
   SchedulingDecisions decisions = scheduling::SchedulingPass(state.options, state.workers, state.ledger,
                                                              state.queues, state.accounts, now)
-                                      .make_decisions();
+                                      .make_decisions(/*grows_gangs=*/is_timer_due);
   state.has_changed |= decisions.is_truncated;
   if (!is_timer_due) return decisions;
 

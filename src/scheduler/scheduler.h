@@ -87,8 +87,10 @@ class Scheduler {
   /// Returns the workers of the stage's reservation, and up to `spare_count` that would replace them.
   std::vector<WorkerId> list_reservation_workers(StageKey stage, size_t spare_count) const;
 
-  /// Ignores a stage that has no running gang.
+  /// These two ignore a stage that has no running gang.
   void record_gang_checkpoint(StageKey stage);
+  /// With a nonzero `maximum_rank_count`, the gang is preempted when it would end sooner with more ranks.
+  void record_gang_progress(StageKey stage, double completed_fraction, uint32_t maximum_rank_count = 0);
 
   /// Frees the slots. Ignores an allocation that is already released or evicted.
   void release_allocation(AllocationId allocation_id);

@@ -4,9 +4,10 @@
 
 namespace lockstep::scheduling {
 
-SchedulingDecisions SchedulingPass::make_decisions() && {
+SchedulingDecisions SchedulingPass::make_decisions(bool grows_gangs) && {
   unserved_guaranteed_slot_count_ = accounts_.assign_guarantees(ledger_, queues_);
   enqueue_gangs();
+  if (grows_gangs) grow_gang();
   for (auto& [stage, producers] : queues_.producers) {
     if (!queues_.gangs.contains(stage)) serve_running_producers(producers);
   }
@@ -20,7 +21,7 @@ SchedulingDecisions SchedulingPass::make_decisions() && {
       decisions_.is_truncated = true;
       break;
     } else {
-      serve_task_queue(*candidate.task_queue);
+      serve_task_queue(*candidate.task_queue, candidate.position.stage);
     }
   }
   for (Reservation* reservation : unready_reservations_) serve_owner_tasks(*reservation);
@@ -35,8 +36,10 @@ QueuePosition SchedulingPass::compute_position(const JobEntry& job, StageKey sta
           .stage = stage};
 }
 
-void SchedulingPass::enqueue_tasks(const std::set<StageKey>& queue) {
-  const StageKey stage = *queue.begin();
+void SchedulingPass::enqueue_tasks(const std::set<StageKey>& queue, StageKey first_stage) {
+  const auto entry = queue.lower_bound(first_stage);
+  if (entry == queue.end()) return;
+  const StageKey stage = *entry;
   const JobEntry& job = *queues_.tasks.at(stage).job;
   Candidate candidate{.position = compute_position(job, stage), .task_queue = &queue};
   if (job.guaranteed_waiting_task_count > 0) {

@@ -49,11 +49,11 @@ class SchedulingPass {
         now_(now),
         freed_workers_(ledger.take_freed_workers()) {}
 
-  SchedulingDecisions make_decisions() &&;
+  SchedulingDecisions make_decisions(bool grows_gangs) &&;
 
  private:
   QueuePosition compute_position(const JobEntry& job, StageKey stage) const;
-  void enqueue_tasks(const std::set<StageKey>& queue);
+  void enqueue_tasks(const std::set<StageKey>& queue, StageKey first_stage = {});
   void enqueue_gangs();
 
   // gang_scheduling.cpp
@@ -98,6 +98,10 @@ class SchedulingPass {
   /// Selects the gang's rank count, and gives up the slots that it does not need, the unhealthy ones first.
   void resize_gang(WaitingGang& gang);
   void release_unhealthy_slots(WaitingGang& gang);
+  /// Returns how much sooner the gang would end if it restarted now with the slots that it could get.
+  Duration estimate_restart_gain(const RunningGang& gang);
+  /// Preempts the running gang that gains most by a restart. Call it before any gang is served.
+  void grow_gang();
 
   // reservation_lending.cpp
   /// Returns the reservations whose slots the gang may take: the later ones, and if it `borrows`, also those
@@ -155,7 +159,7 @@ class SchedulingPass {
   /// Tasks use quarantined workers only if their job has no others.
   static std::span<const WorkerTier> select_task_tiers(const WorkerPool& pool);
   /// Places one task, because each placement changes the user's position.
-  void serve_task_queue(const std::set<StageKey>& queue);
+  void serve_task_queue(const std::set<StageKey>& queue, StageKey stage);
   bool try_place_task(StageKey stage, WaitingProcesses& tasks);
   bool try_place_retry(StageKey stage, WaitingProcesses& tasks, std::span<const WorkerTier> tiers);
   /// Returns whether only retries remain, and they may still wait for a worker on which they have not failed.

@@ -68,6 +68,7 @@ struct WorkerSlots {
 struct GangProgress {
   bool has_checkpoint = false;
   uint32_t preemption_count = 0;  ///< Of running attempts, since the last checkpoint.
+  bool is_last_attempt = false;   ///< A preemption would fail its job, so only a guarantee causes one.
 };
 
 struct GangRequest {

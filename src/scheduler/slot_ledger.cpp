@@ -103,8 +103,19 @@ uint32_t SlotLedger::get_slot_count(AllocationId allocation_id) const {
 }
 
 void SlotLedger::record_checkpoint(RunningGang& gang) const {
-  gang.progress = {.has_checkpoint = true};
+  gang.progress = {.has_checkpoint = true, .is_last_attempt = gang.progress.is_last_attempt};
   gang.checkpoint_interval = now_ - std::exchange(gang.save_time, now_);
+}
+
+void SlotLedger::record_progress(RunningGang& gang, double completed_fraction) const {
+  constexpr Duration kMinimumSampleDuration = std::chrono::milliseconds(200);
+  constexpr double kMaximumRemainingSeconds = 1e7;
+  if (!gang.first_progress) gang.first_progress = {now_, completed_fraction};
+  const auto [first_time, first_fraction] = *gang.first_progress;
+  if (now_ - first_time < kMinimumSampleDuration || completed_fraction <= first_fraction) return;
+  const double seconds =
+      to_seconds(now_ - first_time) * (1 - completed_fraction) / (completed_fraction - first_fraction);
+  gang.expected_end_time = now_ + from_seconds(std::min(seconds, kMaximumRemainingSeconds));
 }
 
 void SlotLedger::set_guaranteed_task_count(JobEntry& job, uint32_t task_count) {

@@ -72,6 +72,9 @@ struct RunningGang {
   uint32_t slot_count = 0;
   TimePoint save_time;                          ///< Of the attempt's last checkpoint, or else of its start.
   std::optional<Duration> checkpoint_interval;  ///< From the previous save_time to the current one.
+  uint32_t maximum_rank_count = 0;              ///< If it is nonzero, a restart could have that many ranks.
+  std::optional<std::pair<TimePoint, double>> first_progress;  ///< The completed fraction, and when.
+  std::optional<TimePoint> expected_end_time;
 };
 
 class SlotLedger {
@@ -96,6 +99,7 @@ class SlotLedger {
   const std::map<AllocationId, RunningGang>& get_gangs() const { return gangs_; }
   RunningGang& get_gang(AllocationId allocation_id) { return gangs_.at(allocation_id); }
   void record_checkpoint(RunningGang& gang) const;
+  void record_progress(RunningGang& gang, double completed_fraction) const;
   /// Returns the task's worker, and the reservation that holds its slot, or nullptr.
   std::pair<WorkerId, Reservation*> get_task_slot(AllocationId task) const {
     return {processes_.at(task).worker_id, processes_.at(task).lender};

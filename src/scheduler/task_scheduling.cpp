@@ -17,15 +17,19 @@ std::span<const WorkerTier> SchedulingPass::select_task_tiers(const WorkerPool& 
                                                    : pool.get_live_tiers();
 }
 
-void SchedulingPass::serve_task_queue(const std::set<StageKey>& queue) {
-  const StageKey stage = *queue.begin();
+void SchedulingPass::serve_task_queue(const std::set<StageKey>& queue, StageKey stage) {
   WaitingProcesses& tasks = queues_.tasks.at(stage);
   const bool is_last_task = queue.size() == 1 && tasks.process_count == 1;
-  if (!try_place_task(stage, tasks) && !try_claim_slot(stage, tasks)) {
-    blocked_task_jobs_.push_back(tasks.job);
-  } else if (!is_last_task) {
-    enqueue_tasks(queue);
+  if (try_place_task(stage, tasks) || try_claim_slot(stage, tasks)) {
+    if (!is_last_task) enqueue_tasks(queue, stage);
+    return;
   }
+  blocked_task_jobs_.push_back(tasks.job);
+  // The tasks of its user's later stages may borrow the slots that these may not.
+  const auto has_idle_slots = [](const WorkerTier& tier) { return !tier.idle_reserved_slots.empty(); };
+  if (tasks.process_count <= tasks.retries.protected_task_count &&
+      std::ranges::any_of(select_task_tiers(*tasks.job->pool), has_idle_slots))
+    enqueue_tasks(queue, {stage.job_id, stage.stage_index + 1});
 }
 
 bool SchedulingPass::try_place_task(StageKey stage, WaitingProcesses& tasks) {
@@ -94,7 +98,14 @@ bool SchedulingPass::may_use_reserved_slot(const WaitingProcesses& tasks, const 
   const EffectivePriority priority = tasks.job->get_waiting_task_priority();
   if (lender.priority < priority) return true;
   if (lender.job == tasks.job) return !(priority.is_guaranteed && lender.is_ready);
-  return !priority.is_guaranteed && tasks.process_count > tasks.retries.protected_task_count;
+  if (priority.is_guaranteed) return false;
+  // A protected task that no unreserved slot awaits would starve. A higher priority can evict it anywhere.
+  const auto has_unreserved_tasks = [](const WorkerTier& tier) {
+    return !tier.task_slots_by_priority.empty();
+  };
+  return tasks.process_count > tasks.retries.protected_task_count ||
+         (lender.priority > priority &&
+          std::ranges::none_of(tasks.job->pool->get_live_tiers(), has_unreserved_tasks));
 }
 
 void SchedulingPass::place_task_on_reserved_slot(StageKey stage, Reservation& lender, WorkerId worker_id) {

@@ -8,9 +8,6 @@
 namespace lockstep::scheduling {
 namespace {
 
-/// What a gang loses by a preemption besides its work: the launch, and reading its input and checkpoint.
-constexpr Duration kRestartDuration = std::chrono::seconds(1);
-
 /// Counts the slots that a gang could obtain after a set of running gangs has ended.
 class ObtainableSlots {
  public:
@@ -63,7 +60,7 @@ class ObtainableSlots {
 
 bool may_preempt_by_priority(const JobEntry& claimant, const JobEntry& job, const GangProgress& progress) {
   // Without an account, no administrator has approved the claimant's priority.
-  return job.policy.priority < claimant.policy.priority &&
+  return job.policy.priority < claimant.policy.priority && !progress.is_last_attempt &&
          (progress.has_checkpoint || job.policy.priority < 0 || claimant.account != nullptr);
 }
 
@@ -90,8 +87,8 @@ std::vector<Victim> select_victims(const WaitingGang& gang, const SlotSources& s
     const RunningGang& other = *victim.gang;
     const double lost_slot_seconds = other.slot_count * to_seconds(now - other.save_time + kRestartDuration);
     return std::tuple(
-        victim.is_protected, other.job->policy.priority >= gang.job->policy.priority,
-        !other.progress.has_checkpoint,
+        other.progress.is_last_attempt, victim.is_protected,
+        other.job->policy.priority >= gang.job->policy.priority, !other.progress.has_checkpoint,
         lost_slot_seconds / static_cast<double>(std::min<uint64_t>(other.slot_count, missing_count)));
   });
   size_t count = 0;

@@ -5,6 +5,9 @@
 
 namespace lockstep::scheduling {
 
+/// What a gang loses by a preemption besides its work: the launch, and reading its input and checkpoint.
+inline constexpr Duration kRestartDuration = std::chrono::seconds(1);
+
 struct Victim {
   const RunningGang* gang = nullptr;
   bool is_protected = false;               ///< It has been preempted too often without progress.

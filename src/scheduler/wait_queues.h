@@ -81,7 +81,8 @@ struct WaitingGang : WaitingStage {
 };
 
 struct WaitQueues {
-  /// Priority, user and required labels. If one stage of such a queue finds no slot, neither do the others.
+  /// Priority, user and required labels. If one stage of such a queue finds no slot, neither do the others,
+  /// unless its tasks are protected.
   using TaskQueueKey = std::tuple<int32_t, std::string, std::vector<std::string>>;
 
   std::map<StageKey, WaitingProcesses> tasks;

@@ -26,12 +26,13 @@ class AccountsTest : public testing::Test {
     return cluster_.execute_request(request, identity).status();
   }
 
-  uint64_t submit_gang(uint32_t rank_count, const std::string& user, int32_t priority = 0) {
+  uint64_t submit_gang(uint32_t rank_count, const std::string& user, int32_t priority = 0,
+                       uint32_t max_attempts = 2) {
     proto::ClientRequest request;
     proto::JobSpec& spec = *request.mutable_submit_job()->mutable_spec();
     spec = make_job({{.kind = proto::STAGE_KIND_GANG, .process_count = rank_count}});
     spec.set_priority(priority);
-    spec.mutable_stages(0)->set_max_attempts(1);
+    spec.mutable_stages(0)->set_max_attempts(max_attempts);
     return cluster_.execute_request(request, {user})->job_id();
   }
 
@@ -120,6 +121,20 @@ TEST_F(AccountsTest, ProtectionAndGuaranteesSurviveFailovers) {
   EXPECT_EQ(get_slot_count(victim), 8);
   cancel_job(scan);
   EXPECT_EQ(get_slot_count(submit_gang(2, "alice")), 2);
+}
+
+TEST_F(AccountsTest, LastAllowedAttemptYieldsOnlyToAGuaranteeAndThenFails) {
+  ASSERT_OK(set_account(make_account("i13", "alice", 2)));
+  const uint64_t victim = submit_gang(8, "bob", -1, /*max_attempts=*/1);
+  start_only_gang();
+  ASSERT_OK(cluster_.fail_over());
+  const uint64_t scan = submit_gang(4, "alice", 1);
+  EXPECT_EQ(get_slot_count(victim), 8);
+  cancel_job(scan);
+  EXPECT_EQ(get_slot_count(submit_gang(2, "alice")), 2);
+  const proto::JobInfo job = cluster_.get_job(victim);
+  EXPECT_EQ(job.state(), proto::JOB_STATE_FAILED);
+  EXPECT_EQ(job.stages(0).attempts_size(), 1);
 }
 
 TEST_F(AccountsTest, RankCountFromARangeIsConstantAfterACheckpoint) {

@@ -35,7 +35,7 @@ def test_administrator_manages_accounts_whose_guarantee_preempts_any_priority(cl
     ]
     assert "alice,bob,carol" in cluster.run("status").stdout
 
-    victim = cluster.submit_program("--ranks", 4, "--priority", 100, "--max-attempts", 1, "--", "sleep", 600)
+    victim = cluster.submit_program("--ranks", 4, "--priority", 100, "--max-attempts", 2, "--", "sleep", 600)
     cluster.wait_for_running_attempt(victim)
     assert "the job has priority -1" in alice.run("run", "--ranks", 2, "--", "true").stderr
     cluster.wait_for_running_attempt(victim, attempt_number=2)

@@ -228,6 +228,32 @@ TEST_F(PreemptionTest, GangBeyondItsGuaranteeShrinksForAnotherGuarantee) {
   EXPECT_THAT(list_preemptions(10s), IsEmpty());
 }
 
+TEST_F(PreemptionTest, GangRestartsWithMoreRanksOnlyIfItThenEndsSooner) {
+  for (const double completed_fraction : {0.1, 0.6}) {
+    if (worker_count_ == 0) add_workers({8});
+    const StageKey blocker = run_gang(6).stage;
+    const StageKey stage = expect_gang_start(submit_gang(make_range(1, 8))).stage;
+    scheduler_.record_gang_progress(stage, 0, 8);
+    make_decisions(1s);
+    scheduler_.record_gang_progress(stage, completed_fraction, 8);
+    EXPECT_THAT(list_preemptions(100ms), IsEmpty());
+    scheduler_.remove_job(blocker.job_id);
+    EXPECT_EQ(list_preemptions(100ms).size(), completed_fraction < 0.5 ? 1U : 0U);
+    scheduler_.remove_job(stage.job_id);
+  }
+}
+
+TEST_F(PreemptionTest, WaitsForAGangThatEndsWithinASecond) {
+  add_workers({1});
+  const StageKey stage = run_gang(1, kHasCheckpoint).stage;
+  scheduler_.record_gang_progress(stage, 0);
+  make_decisions(9500ms);
+  scheduler_.record_gang_progress(stage, 0.95);
+  submit_gang({1}, {.priority = 1});
+  EXPECT_THAT(list_preemptions(), IsEmpty());
+  EXPECT_THAT(list_preemptions(1s), ElementsAre(stage));
+}
+
 TEST_F(PreemptionTest, TenGangsLoadAtOnceAndEachStartsWhenItsInputIsComplete) {
   add_workers({4, 4, 4, 4});
   std::vector<GangPlacement> attempts;

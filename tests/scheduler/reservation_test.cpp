@@ -43,6 +43,21 @@ TEST_F(ReservationTest, LendsNoSlotToAProtectedTask) {
   EXPECT_THAT(make_decisions().processes, ElementsAre(testing::Not(is_borrowed)));
 }
 
+TEST_F(ReservationTest, ProtectedTasksDelayNoLaterStageOfTheirUser) {
+  add_workers({2});
+  submit_scan(2);
+  scheduler_.set_task_retries(submit_tasks(1), {.protected_task_count = 1});
+  const StageKey later = submit_tasks(1);
+  EXPECT_THAT(make_decisions().processes, ElementsAre(testing::Field(&ProcessPlacement::stage, later)));
+}
+
+TEST_F(ReservationTest, ProtectedTaskBorrowsFromAHigherPriorityIfNoOtherSlotExists) {
+  add_workers({2});
+  submit_scan(2, {.priority = 1});
+  scheduler_.set_task_retries(submit_tasks(1), {.protected_task_count = 1});
+  EXPECT_EQ(make_decisions().processes.size(), 1U);
+}
+
 TEST_F(ReservationTest, HoldsSlotsAgainstGangsThatItCouldNotPreempt) {
   add_workers({4, 4});
   const StageKey scan = submit_scan(6, {.priority = 1});

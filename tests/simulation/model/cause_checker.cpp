@@ -57,6 +57,11 @@ void CauseChecker::record_preemption(const AttemptKey& key, const std::string& r
     kernel_.count_branch("gang preempted for a guarantee");
     kernel_.check_invariant(has_guarantees_, "job {} was {}", key.job_id, reason);
     outranked_attempts_.insert(key);
+  } else if (reason.find("restarts with more ranks") != std::string::npos) {
+    kernel_.count_branch("gang restarted with more ranks");
+    kernel_.check_invariant(has_guarantees_, "job {} has no range of rank counts, but was {}", key.job_id,
+                            reason);
+    outranked_attempts_.insert(key);
   } else {
     kernel_.count_branch(reason.find("GPUs or memory") != std::string::npos
                              ? "loading gang preempted for its memory"

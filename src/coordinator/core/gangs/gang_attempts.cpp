@@ -1,6 +1,7 @@
 #include "coordinator/core/gangs/gang_attempts.h"
 
 #include "common/rank_resources.h"
+#include "coordinator/core/gangs/gang_retry_policy.h"
 #include "coordinator/core/records/manifests.h"
 #include "coordinator/core/records/record_keys.h"
 
@@ -231,7 +232,9 @@ GangProgress GangAttempts::get_progress() const {
   };
   return {.has_checkpoint = last_commit_ != nullptr,
           .preemption_count =
-              static_cast<uint32_t>(std::ranges::count_if(history_.attempts(), has_lost_its_work))};
+              static_cast<uint32_t>(std::ranges::count_if(history_.attempts(), has_lost_its_work)),
+          .is_last_attempt = count_used_attempts(history_) + (has_active_attempt() ? 0 : 1) ==
+                             stage_.get_spec().max_attempts()};
 }
 
 bool GangAttempts::has_active_attempt() const {

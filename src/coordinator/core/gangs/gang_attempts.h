@@ -38,6 +38,7 @@ class GangAttempts {
   /// Returns a checkpoint, finally the output, or nullptr.
   const RetainedManifest* get_last_commit() const { return last_commit_.get(); }
   uint64_t get_commit_count(AttemptId attempt_id) const;
+  /// Describes the active attempt, or else the next one.
   GangProgress get_progress() const;
   /// An active attempt is launching, loading or running.
   bool has_active_attempt() const;

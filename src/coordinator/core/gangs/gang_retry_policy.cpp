@@ -20,6 +20,13 @@ bool is_launch_on_full_disk(const proto::Failure& failure, const proto::GangHist
 
 }  // namespace
 
+int64_t count_used_attempts(const proto::GangHistory& history) {
+  if (history.attempts().empty()) return 0;
+  return int64_t{history.attempts().rbegin()->info().attempt_number()} - history.uncounted_attempt_count() -
+         std::ranges::count_if(history.attempts(),
+                               [](const auto& attempt) { return attempt.info().is_replaced(); });
+}
+
 void GangRetryPolicy::count_failure(const proto::Failure& failure, proto::GangHistory& history) {
   // The workers stopped as a precaution while no leader ran.
   if (failure.cause().kind() == proto::AbortCause::KIND_WORKER_ISOLATED)
@@ -68,13 +75,9 @@ void GangRetryPolicy::record_success(const std::vector<WorkerSlots>& nodes) {
 Status GangRetryPolicy::check_limits(const proto::GangHistory& history) const {
   if (history.attempts().empty()) return {};
   const proto::AttemptInfo& info = history.attempts().rbegin()->info();
-  const int64_t failed_attempt_count = int64_t{info.attempt_number()} - history.uncounted_attempt_count() -
-                                       std::ranges::count_if(history.attempts(), [](const auto& attempt) {
-                                         return attempt.info().is_replaced();
-                                       });
   const FailureCounts counts{history.user_failure_count(), history.infrastructure_failure_count()};
   if (counts.allows_retry(spec_) &&
-      (spec_.max_attempts() == 0 || failed_attempt_count < spec_.max_attempts()))
+      (spec_.max_attempts() == 0 || count_used_attempts(history) < spec_.max_attempts()))
     return {};
   return make_error(last_failure_code_, "gang stage \"{}\" failed in attempt {}: {}", spec_.name(),
                     info.attempt_number(), info.abort_reason());

@@ -5,6 +5,9 @@
 
 namespace lockstep::coordinator {
 
+/// Counts the attempts to which max_attempts applies, including an active one.
+int64_t count_used_attempts(const proto::GangHistory& history);
+
 class GangRetryPolicy {
  public:
   /// `spec` outlives this object.

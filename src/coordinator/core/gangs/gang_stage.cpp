@@ -200,6 +200,7 @@ void GangStage::handle_wired_up(const proto::GangWiredUp& wired_up) {
 void GangStage::handle_progress(WorkerId worker_id, const proto::Progress& progress) {
   progress_ = progress;
   if (attempts_.is_awaiting_slots()) return;
+  forward_progress();
   if (const auto straggler = health_monitor_.record_progress(worker_id, progress))
     replace_straggler(*straggler);
 }

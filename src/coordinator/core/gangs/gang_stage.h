@@ -81,6 +81,7 @@ class GangStage final : public StageController {
   void request_slots();
   void request_loading_slots();
   void reserve_producer_slots();
+  void forward_progress();
   void launch_attempt(const GangPlacement& placement);
   void send_launches(proto::GangData data);
 

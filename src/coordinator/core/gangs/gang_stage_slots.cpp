@@ -74,12 +74,27 @@ void GangStage::request_loading_slots() {
   health_monitor_.set_reservation_testing(!request.is_ready);
 }
 
+void GangStage::forward_progress() {
+  if (progress_.completed_count() > progress_.total_count() || progress_.total_count() == 0) return;
+  const bool can_grow = spec_.minimum_initial_rank_count() > 0 && spec_.minimum_rank_count() > 0;
+  context_.scheduler.record_gang_progress(
+      key_, static_cast<double>(progress_.completed_count()) / static_cast<double>(progress_.total_count()),
+      can_grow ? spec_.process_count() : 0);
+}
+
 void GangStage::preempt_attempt(const std::string& reason) {
   if (!attempts_.has_active_attempt()) return;
   ++context_.counters.gang_preemption_count;
+  const bool fails_job = attempts_.get_progress().is_last_attempt && !attempts_.is_awaiting_slots();
   attempts_.get_history().mutable_attempts()->rbegin()->mutable_info()->set_is_preempted(true);
   fence_uncounted_attempt(
       make_infrastructure_failure(make_error(ErrorCode::kAborted, "preempted: {}", reason)));
+  if (fails_job) {
+    owner_.fail_job(
+        make_error(ErrorCode::kAborted,
+                   "gang stage \"{}\" was preempted, and max_attempts {} allows no further attempt: {}",
+                   spec_.name(), spec_.max_attempts(), reason));
+  }
 }
 
 void GangStage::reserve_producer_slots() {

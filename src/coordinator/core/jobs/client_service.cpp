@@ -96,7 +96,8 @@ Status ClientService::open_session(Caller caller, const PeerIdentity& identity,
   session.session_id = request.session_id();
   session.principal.user = is_acting ? request.acting_user() : identity.name;
   session.principal.is_administrator = identity.role == PeerRole::kAdministrator && !is_acting;
-  session.principal.is_service = identity.role == PeerRole::kWorker;
+  // An isolated service has its user's certificate, and names that user too. Any user may run a service.
+  session.principal.is_service = identity.role != PeerRole::kAdministrator && !request.acting_user().empty();
 
   proto::ClientResponse response;
   response.mutable_session()->set_user(session.principal.user);
