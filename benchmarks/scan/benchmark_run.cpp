@@ -24,13 +24,6 @@ Duration get_request_timeout(const RunOptions& options) {
   return options.has_external_fault ? std::chrono::minutes(5) : ClientOptions().request_timeout;
 }
 
-std::string format_position_table(const ScanSimulator& simulator) {
-  std::string text = "x,y\n";
-  for (const Translation translation : make_simulated_translations(simulator))
-    text += fmt::format("{},{}\n", translation.x, translation.y);
-  return text;
-}
-
 bool has_running_gang(const JobInfo& job) {
   const std::vector<AttemptInfo>& attempts = job.stages.back().attempts;
   return !attempts.empty() && attempts.back().state == AttemptState::kRunning;
@@ -127,13 +120,7 @@ class WorkloadRun {
 
   Status delete_jobs_and_scans() {
     if (job_id_ == JobId()) return {};
-    LOCKSTEP_RETURN_IF_ERROR(client_.cancel_job(job_id_));
-    LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<ScanStatus> scans, list_scans(client_, pipeline_.name));
-    for (const ScanStatus& scan : scans) {
-      if (scan.job_id != JobId()) LOCKSTEP_RETURN_IF_ERROR(client_.cancel_job(scan.job_id));
-      LOCKSTEP_RETURN_IF_ERROR(StoredScan(client_, scan.name).delete_datasets());
-    }
-    return PipelineStore(client_, pipeline_.name).delete_state();
+    return delete_pipeline_and_scans(client_, pipeline_.name, job_id_);
   }
 
  private:
@@ -315,6 +302,23 @@ Result<RunMeasurement> measure_under_load(const ClusterSession& session, Workloa
 }
 
 }  // namespace
+
+std::string format_position_table(const ScanSimulator& simulator) {
+  std::string text = "x,y\n";
+  for (const Translation translation : make_simulated_translations(simulator))
+    text += fmt::format("{},{}\n", translation.x, translation.y);
+  return text;
+}
+
+Status delete_pipeline_and_scans(Client& client, const std::string& name, JobId job_id) {
+  LOCKSTEP_RETURN_IF_ERROR(client.cancel_job(job_id));
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<ScanStatus> scans, list_scans(client, name));
+  for (const ScanStatus& scan : scans) {
+    if (scan.job_id != JobId()) LOCKSTEP_RETURN_IF_ERROR(client.cancel_job(scan.job_id));
+    LOCKSTEP_RETURN_IF_ERROR(StoredScan(client, scan.name).delete_datasets());
+  }
+  return PipelineStore(client, name).delete_state();
+}
 
 Result<RunMeasurement> run_workload(const Workload& workload, const Simulators& simulators,
                                     RunOptions options) {

@@ -57,6 +57,11 @@ struct RunMeasurement {
       0;  ///< Of all processes and the kernel of this host, without reclaimable caches.
 };
 
+/// Returns the content of a positions file.
+std::string format_position_table(const ScanSimulator& simulator);
+/// Also cancels the pipeline's job `job_id`, and those of its scans.
+Status delete_pipeline_and_scans(Client& client, const std::string& name, JobId job_id);
+
 /// Call it while the process has one thread.
 Result<RunMeasurement> run_workload(const Workload& workload, const Simulators& simulators,
                                     RunOptions options);

@@ -17,6 +17,7 @@ inline constexpr ExternalCommand kExternalCommands[] = {
     {true, "scan", "lockstep-bench-scan", "Time from the end of a scan to its image"},
     {true, "ingest", "lockstep-bench-scan", "Sustained rate of durable ingest"},
     {true, "pipeline", "lockstep-bench-scan", "Latency of consecutive scans"},
+    {true, "beamlines", "lockstep-bench-beamlines", "Latency of ten pipelines on a full cluster"},
     {true, "wire-up", "lockstep-bench-scan", "Time from allocation to a gang's first barrier"},
     {true, "allreduce", "lockstep-bench-collectives", "Time of one allreduce"},
     {true, "collectives", "lockstep-bench-collectives", "Every collective over a range of sizes"},

@@ -16,7 +16,8 @@ def test_full_quota_delays_scans_only_on_a_nearly_full_cluster(
         return min(worker["storage_free_bytes"] for worker in cluster.get_status()["workers"]) / WORKER_BYTES
 
     arguments = ["--storage-quota-bytes", WORKER_BYTES, "--replication-factor", 2]
-    cluster, detector = start_cluster(worker_count=2, slot_count=4, start_arguments=arguments), start_detector()
+    cluster = start_cluster(worker_count=2, slot_count=4, start_arguments=arguments)
+    detector = start_detector()
     cluster.run("cluster", "add-user", "--directory", cluster.directory, "alice")
     alice = ClusterClient(cluster.directory / "users/alice/client.toml")
     cluster.run("account", "set", "i13", "--users", "alice", "--storage-bytes", 0)

@@ -1,0 +1,2 @@
+add_executable(bench-facility-policies facility_policies.cpp virtual_facility.cpp program/facility_plan.cpp)
+target_link_libraries(bench-facility-policies PRIVATE lockstep_load lockstep_ptycho_job lockstep_scheduler)
