@@ -67,6 +67,8 @@ TEST(SimulationTest, KeepsPromisesUnderRandomFaults) {
                                       "fault: transaction applied after its timeout",
                                       "gang ran on an open stream",
                                       "gang resumed after consumed batches",
+                                      "retained buffer reused",
+                                      "retained buffer had other input",
                                       "checkpoint acknowledged while loading",
                                       "loading gang aborted",
                                       "loading gang preempted for its memory"}) {

@@ -2,7 +2,7 @@
 
 #include "proto/runtime.pb.h"
 #include "worker/core/gang_machine.h"
-#include "worker/server/input_versions.h"
+#include "worker/core/input_versions.h"
 
 namespace lockstep {
 

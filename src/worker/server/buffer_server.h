@@ -2,7 +2,7 @@
 
 #include "worker/core/gang_machine.h"
 #include "worker/server/attempt_memory.h"
-#include "worker/server/input_versions.h"
+#include "worker/core/input_versions.h"
 
 namespace lockstep {
 

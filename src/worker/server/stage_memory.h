@@ -6,18 +6,11 @@
 #include <set>
 
 #include "common/file_descriptor.h"
-#include "proto/common.pb.h"
+#include "worker/core/input_versions.h"
 
 namespace lockstep {
 
 using SharedFile = std::shared_ptr<const FileDescriptor>;
-
-/// A block's writer_id and unique_id.
-using BlockIdentity = std::pair<uint64_t, uint64_t>;
-
-inline BlockIdentity get_block_identity(const proto::Part& part) {
-  return {part.block().id().writer_id(), part.block().id().unique_id()};
-}
 
 /// Determines the bytes of a section, because blocks are immutable and their identifiers are never reused.
 struct SectionIdentity {
@@ -34,26 +27,6 @@ struct RetainedSection {
   uint64_t file_offset = 0;
   uint64_t size_bytes = 0;  ///< Without duplicate records.
   uint64_t record_count = 0;
-};
-
-/// The input from which a buffer was computed.
-struct InputVersion {
-  std::vector<uint64_t> batch_counts;  ///< For each input: the batches that the node's ranks have seen.
-  uint64_t digest = 0;                 ///< Of their blocks, and those of the inputs without batches.
-
-  friend bool operator==(const InputVersion&, const InputVersion&) = default;
-};
-
-/// Digests of the prefixes of each input's batches, as the latest attempt on this worker has seen them.
-struct InputHistory {
-  struct Prefixes {
-    uint64_t first_batch_count = 0;
-    std::vector<uint64_t> digests;  ///< By batch count, from the first on.
-  };
-
-  /// That attempt, and the one whose checkpoint it restored. Their checkpoints have consumed these batches.
-  std::set<uint64_t> attempt_ids;
-  std::vector<Prefixes> inputs;
 };
 
 struct RetainedFile {

@@ -7,8 +7,8 @@
 namespace lockstep::simulation {
 
 SimulatedBatchReader::SimulatedBatchReader(GangMachine& machine, SimulatedTransfers& transfers,
-                                           const proto::GangData& data)
-    : machine_(machine), transfers_(transfers) {
+                                           InputVersions& versions, const proto::GangData& data)
+    : machine_(machine), transfers_(transfers), versions_(versions) {
   for (const proto::BatchPrefix& prefix : data.consumed_prefixes())
     restored_counts_.push_back(prefix.batch_count());
   read_counts_ = restored_counts_;
@@ -30,6 +30,7 @@ void SimulatedBatchReader::handle_input_changed() {
     const proto::Manifest* batch = batches.find_batch(input_index_, number);
     if (batch == nullptr && batches.is_sealed(input_index_)) continue;
     if (batch == nullptr) return;
+    versions_.record_batch(input_index_, number);
     transfer_ = transfers_.read_sections(
         {{*batch}},
         [this, on_read = std::exchange(on_read_, {})](const std::vector<Sections>& sections) {

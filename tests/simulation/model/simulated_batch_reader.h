@@ -3,6 +3,7 @@
 
 #include "simulation/model/simulated_transfers.h"
 #include "worker/core/gang_machine.h"
+#include "worker/core/input_versions.h"
 
 namespace lockstep::simulation {
 
@@ -13,7 +14,7 @@ class SimulatedBatchReader {
   /// Gets the position and the content of a batch, or nothing after the last one.
   using Callback = std::function<void(std::optional<std::pair<uint64_t, Value>>)>;
 
-  SimulatedBatchReader(GangMachine& machine, SimulatedTransfers& transfers, const proto::GangData& data);
+  SimulatedBatchReader(GangMachine& machine, SimulatedTransfers& transfers, InputVersions& versions, const proto::GangData& data);
 
   void read_next_batch(Callback on_read);
   /// Continues a read that waits for its batch.
@@ -24,6 +25,7 @@ class SimulatedBatchReader {
  private:
   GangMachine& machine_;
   SimulatedTransfers& transfers_;
+  InputVersions& versions_;
   std::vector<uint64_t> restored_counts_;
   std::vector<uint64_t> read_counts_;
   uint32_t input_index_ = 0;

@@ -7,13 +7,14 @@ namespace lockstep::simulation {
 
 SimulatedGangNode::SimulatedGangNode(World& world, WorkerId worker_id, const Lifetime& process,
                                      GangMachine& machine, Registry& registry, SimulatedTransfers& transfers,
-                                     EventSender send_event)
+                                     RetainedStage& retained_stage, EventSender send_event)
     : world_(world),
       worker_id_(worker_id),
       lifetime_(process.create_sibling()),
       machine_(machine),
       registry_(registry),
       transfers_(transfers),
+      retained_stage_(retained_stage),
       send_event_(std::move(send_event)),
       attempt_id_(machine.attempt_id()) {
   registry_[attempt_id_] = this;
@@ -101,7 +102,8 @@ void SimulatedGangNode::launch_ranks() {
 void SimulatedGangNode::start_ranks(proto::GangData data) {
   start_time_ = world_.kernel.get_time();
   world_.checker.record_user_code_entry(machine_.launch(), data.restored_round());
-  batch_reader_.emplace(machine_, transfers_, data);
+  buffer_.emplace(world_.kernel, machine_, data, retained_stage_);
+  batch_reader_.emplace(machine_, transfers_, buffer_->get_versions(), data);
   if (data.is_loading()) world_.kernel.count_branch("gang started to load");
   if (std::ranges::any_of(data.consumed_prefixes(), &proto::BatchPrefix::batch_count))
     world_.kernel.count_branch("gang resumed after consumed batches");
@@ -128,6 +130,7 @@ void SimulatedGangNode::load_data(uint64_t restored_round, const std::vector<Sec
   restored_round_ = restored_round;
   round_ = restored_round - std::min(restored_round, get_round_offset(get_stage()));
   state_ = sum_sections(sections.back());
+  buffer_->add_input(input_, state_);
   read_next_batch();
 }
 
@@ -139,6 +142,7 @@ void SimulatedGangNode::read_next_batch() {
 }
 
 void SimulatedGangNode::add_batch(uint64_t position, Value batch) {
+  buffer_->add_input(batch, state_);
   // The restored state has this batch, so only a change of its origins has an effect.
   if (position <= restored_round_) batch.number = 0;
   state_.add_value(batch);
@@ -253,6 +257,7 @@ Sections SimulatedGangNode::make_sections(bool is_output) const {
 }
 
 void SimulatedGangNode::store_blocks(bool is_output) {
+  buffer_->get_versions().extend_history();
   schedule_step(300ms, [this, sections = make_sections(is_output)] {
     if (sections.empty()) return machine_.handle_blocks_stored({});
     transfer_ =
@@ -288,6 +293,7 @@ void SimulatedGangNode::stop_ranks(bool is_committed) {
   peers_.clear();
   transfer_.reset();
   batch_reader_.reset();
+  buffer_.reset();
   schedule_step(100ms, [this] { machine_.handle_ranks_stopped(); });
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "simulation/model/simulated_batch_reader.h"
+#include "simulation/model/simulated_retained_buffer.h"
 
 namespace lockstep::simulation {
 
@@ -14,7 +15,7 @@ class SimulatedGangNode final : public GangHost {
 
   /// The node is in `registry` while it exists.
   SimulatedGangNode(World& world, WorkerId worker_id, const Lifetime& process, GangMachine& machine,
-                    Registry& registry, SimulatedTransfers& transfers, EventSender send_event);
+                    Registry& registry, SimulatedTransfers& transfers, RetainedStage& retained_stage, EventSender send_event);
   ~SimulatedGangNode() override;
 
   void attach_peer(uint32_t node_index, std::unique_ptr<Socket> socket);
@@ -67,11 +68,13 @@ class SimulatedGangNode final : public GangHost {
   GangMachine& machine_;
   Registry& registry_;
   SimulatedTransfers& transfers_;
+  RetainedStage& retained_stage_;
   EventSender send_event_;
   PendingOperation transfer_;
   AttemptId attempt_id_;
   std::map<uint32_t, Peer> peers_;
 
+  std::optional<SimulatedRetainedBuffer> buffer_;
   std::optional<SimulatedBatchReader> batch_reader_;
   uint64_t restored_round_ = 0;
   bool awaits_slots_ = false;

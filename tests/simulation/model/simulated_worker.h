@@ -75,6 +75,7 @@ class SimulatedWorker final : private WorkerHost {
   std::list<EarlyConnection> early_connections_;
   std::map<AttemptId, Task> tasks_;
   SimulatedGangNode::Registry gang_nodes_;
+  std::map<std::pair<uint64_t, uint32_t>, RetainedStage> retained_stages_;  ///< By job ID and stage index.
   uint32_t received_size_bytes_ = 0;
   WorkerMachine machine_;
 };

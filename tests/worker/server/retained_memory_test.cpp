@@ -3,7 +3,7 @@
 #include "common/file_seals.h"
 #include "common/memory_mapping.h"
 #include "worker/server/attempt_memory.h"
-#include "worker/server/input_versions.h"
+#include "worker/core/input_versions.h"
 
 namespace lockstep {
 namespace {

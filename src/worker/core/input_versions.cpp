@@ -1,4 +1,4 @@
-#include "worker/server/input_versions.h"
+#include "worker/core/input_versions.h"
 
 #define XXH_INLINE_ALL
 #include <xxhash.h>

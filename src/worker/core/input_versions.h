@@ -1,9 +1,37 @@
 #pragma once
 
+#include <set>
+
 #include "worker/core/batch_log.h"
-#include "worker/server/stage_memory.h"
 
 namespace lockstep {
+
+/// A block's writer_id and unique_id.
+using BlockIdentity = std::pair<uint64_t, uint64_t>;
+
+inline BlockIdentity get_block_identity(const proto::Part& part) {
+  return {part.block().id().writer_id(), part.block().id().unique_id()};
+}
+
+/// The input from which a buffer was computed.
+struct InputVersion {
+  std::vector<uint64_t> batch_counts;  ///< For each input: the batches that the node's ranks have seen.
+  uint64_t digest = 0;                 ///< Of their blocks, and those of the inputs without batches.
+
+  friend bool operator==(const InputVersion&, const InputVersion&) = default;
+};
+
+/// Digests of the prefixes of each input's batches, as the latest attempt on this worker has seen them.
+struct InputHistory {
+  struct Prefixes {
+    uint64_t first_batch_count = 0;
+    std::vector<uint64_t> digests;  ///< By batch count, from the first on.
+  };
+
+  /// That attempt, and the one whose checkpoint it restored. Their checkpoints have consumed these batches.
+  std::set<uint64_t> attempt_ids;
+  std::vector<Prefixes> inputs;
+};
 
 /// Identifies the input that one node's ranks have seen, by its blocks and not by their locations.
 class InputVersions {
