@@ -90,4 +90,4 @@ no wrong positions for either, also with `has_pandabox`. Seed 222282 is a kept r
 | `storage_catalog_test.cpp`, `storage_service_test.cpp` | Equal | One names the only remaining key, and the other still corrupts the first source |
 
 With the narrowed checker, the simulator's seeds 1,000 to 6,999 have one violation, of a check that did not change. In seed 2670 the leader replaces a worker without a recent fault as a straggler,
-for a packet loss of 1.2%, while other workers have faults. It has not been analyzed.
+for a packet loss of 1.2%, while other workers have faults. [It was a defect](../bugs/gangs/one-lossy-link-blames-its-reporter.md).

@@ -19,6 +19,8 @@ constexpr double kLossDecaySeconds = 1.5;
 // journal/decisions/worker-health.md has the measurements of healthy workers that these thresholds exclude.
 constexpr double kMinimumLostPacketCount = 8;
 constexpr double kMinimumLossFraction = 0.007;
+/// Loss that is mostly on one link does not show which end is at fault.
+constexpr double kMaximumSingleLinkLossShare = 0.75;
 constexpr double kSlowLinkFactor = 8;
 /// A test gives a worker two samples in each direction.
 constexpr size_t kRequiredSlowSampleCount = 3;
@@ -219,10 +221,12 @@ void LinkEvidence::find_lossy_links(std::vector<Finding>& findings) const {
     const Loss& loss = worst.mapped();
     // The worst worker explains the loss on its links, which clears their other ends.
     std::vector<double> other_fractions;
+    double worst_link_lost_count = 0;
     for (auto& [peer_id, peer_loss] : losses) {
       if (const auto entry = links_.find(std::minmax(worst.key(), peer_id)); entry != links_.end()) {
         peer_loss.packet_count -= entry->second.packet_count;
         peer_loss.lost_packet_count -= entry->second.lost_packet_count;
+        worst_link_lost_count = std::max(worst_link_lost_count, entry->second.lost_packet_count);
       }
       other_fractions.push_back(peer_loss.get_fraction());
     }
@@ -230,6 +234,8 @@ void LinkEvidence::find_lossy_links(std::vector<Finding>& findings) const {
     if (loss.lost_packet_count < kMinimumLostPacketCount ||
         loss.get_fraction() < std::max(kMinimumLossFraction, kOutlierFactor * median_fraction))
       return;
+    // The peer's other links may not have been reported yet.
+    if (worst_link_lost_count > kMaximumSingleLinkLossShare * loss.lost_packet_count) continue;
     findings.push_back({worst.key(), proto::WORKER_DEFECT_PACKET_LOSS,
                         fmt::format("its links lose {:.1f}% of their packets; the median is {:.1f}%",
                                     100 * loss.get_fraction(), 100 * median_fraction)});

@@ -211,6 +211,13 @@ TEST_F(WorkerHealthTest, LossOnAFewLinksIsComparedWithAllPacketsOfTheWorker) {
   EXPECT_THAT(list_degraded(), IsEmpty());
 }
 
+TEST_F(WorkerHealthTest, LossOnOneLinkDegradesNeitherEnd) {
+  report_ring(6, [is_first = true](bool touches_worker_7, auto& link) mutable {
+    if (touches_worker_7 && std::exchange(is_first, false)) link.set_lost_packet_count(15);
+  });
+  EXPECT_THAT(list_degraded(), IsEmpty());
+}
+
 TEST_F(WorkerHealthTest, HeavyLossOfOneWorkerDoesNotDegradeItsPeers) {
   report_ring(4, [](bool is_lossy, auto& link) { link.set_lost_packet_count(is_lossy ? 30 : 0); });
   EXPECT_THAT(list_degraded(), ElementsAre(7));

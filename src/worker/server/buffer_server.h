@@ -1,8 +1,8 @@
 #pragma once
 
 #include "worker/core/gang_machine.h"
-#include "worker/server/attempt_memory.h"
 #include "worker/core/input_versions.h"
+#include "worker/server/attempt_memory.h"
 
 namespace lockstep {
 

@@ -14,7 +14,8 @@ class SimulatedBatchReader {
   /// Gets the position and the content of a batch, or nothing after the last one.
   using Callback = std::function<void(std::optional<std::pair<uint64_t, Value>>)>;
 
-  SimulatedBatchReader(GangMachine& machine, SimulatedTransfers& transfers, InputVersions& versions, const proto::GangData& data);
+  SimulatedBatchReader(GangMachine& machine, SimulatedTransfers& transfers, InputVersions& versions,
+                       const proto::GangData& data);
 
   void read_next_batch(Callback on_read);
   /// Continues a read that waits for its batch.

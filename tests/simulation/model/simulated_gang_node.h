@@ -15,7 +15,8 @@ class SimulatedGangNode final : public GangHost {
 
   /// The node is in `registry` while it exists.
   SimulatedGangNode(World& world, WorkerId worker_id, const Lifetime& process, GangMachine& machine,
-                    Registry& registry, SimulatedTransfers& transfers, RetainedStage& retained_stage, EventSender send_event);
+                    Registry& registry, SimulatedTransfers& transfers, RetainedStage& retained_stage,
+                    EventSender send_event);
   ~SimulatedGangNode() override;
 
   void attach_peer(uint32_t node_index, std::unique_ptr<Socket> socket);

@@ -12,7 +12,8 @@ bool have_different_origins(const Value& first, const Value& second) {
 
 }  // namespace
 
-SimulatedRetainedBuffer::SimulatedRetainedBuffer(Kernel& kernel, GangMachine& machine, proto::GangData data, RetainedStage& stage)
+SimulatedRetainedBuffer::SimulatedRetainedBuffer(Kernel& kernel, GangMachine& machine, proto::GangData data,
+                                                 RetainedStage& stage)
     : kernel_(kernel),
       job_id_(machine.launch().job_id()),
       data_(std::move(data)),
@@ -22,8 +23,9 @@ SimulatedRetainedBuffer::SimulatedRetainedBuffer(Kernel& kernel, GangMachine& ma
 
 void SimulatedRetainedBuffer::add_input(const Value& input, const Value& state) {
   if (has_earlier_buffer_) find_earlier_buffer();
-  kernel_.check_invariant(!have_different_origins(found_content_, input) && !have_different_origins(found_content_, state),
-                          "job {} reused a retained buffer of other input", job_id_);
+  kernel_.check_invariant(
+      !have_different_origins(found_content_, input) && !have_different_origins(found_content_, state),
+      "job {} reused a retained buffer of other input", job_id_);
   content_.add_value(input);
   if (has_earlier_buffer_) return;
   stage_.buffer_version = versions_.find_version(versions_.get_seen_batch_counts());

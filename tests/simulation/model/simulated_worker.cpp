@@ -146,8 +146,10 @@ void SimulatedWorker::send_storage_report(const storage::wire::WorkerStorageRepo
 
 std::unique_ptr<GangHost> SimulatedWorker::create_gang_host(GangMachine& gang) {
   world_.kernel.schedule_action(lifetime_, {}, [this] { route_early_connections(); });
-  return std::make_unique<SimulatedGangNode>(world_, worker_id_, lifetime_, gang, gang_nodes_, transfers_, retained_stages_[{gang.launch().job_id(), gang.launch().stage_index()}],
-                                             std::bind_front(&WorkerMachine::send_event, &machine_));
+  return std::make_unique<SimulatedGangNode>(
+      world_, worker_id_, lifetime_, gang, gang_nodes_, transfers_,
+      retained_stages_[{gang.launch().job_id(), gang.launch().stage_index()}],
+      std::bind_front(&WorkerMachine::send_event, &machine_));
 }
 
 void SimulatedWorker::accept_peer(std::unique_ptr<Socket> socket, const std::string& hello) {

@@ -2,8 +2,8 @@
 
 #include "common/file_seals.h"
 #include "common/memory_mapping.h"
-#include "worker/server/attempt_memory.h"
 #include "worker/core/input_versions.h"
+#include "worker/server/attempt_memory.h"
 
 namespace lockstep {
 namespace {
