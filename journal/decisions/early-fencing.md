@@ -51,7 +51,10 @@ and its peers alike, and nine scans say little about a rule that is wrong by des
 | A process without CPU time on an overloaded host | No early fence on one host | The peer on that host reads the process's state |
 | A whole machine that does not run for 0.75 s | None: it is a pause | Only gangs that lose at most 10 s of work, and have no `max_attempts`, take that risk. For a gang without checkpoints, 1.5 s sooner is worth nothing |
 
-The query costs one message for each worker, and only when a peer has missed a node and its beacons have stopped. Data to a client is not seen. Neither is the process of a worker in another network namespace of the same host.
+At first only a sign of life was answered, and the leader waited 150 ms for one. Seed 87 of the simulator then fenced a worker that paused for 0.5 s while its queue jumped by 0.7 s. That had two causes. The simulated queue
+delivered its bulk data to nobody; it now goes to two workers, like replicas. And their answers can be late too, so the leader now waits for every worker that is not silent itself, which also removed that timer.
+
+The query costs two messages for each worker, and only when a peer has missed a node and its beacons have stopped. Data to a client is not seen. Neither is the process of a worker in another network namespace of the same host.
 
 Seconds from the fault to the next allocation:
 
@@ -79,5 +82,6 @@ A node used to leave its worker after any failure of a process, and thereby lost
 
 ## What remains
 
-- A failed rack whose nodes have only each other as peers is not reported, so a new leader waits for it as before.
+- If the leader fails with a rack, the nodes that have only each other as peers are not reported, and the new leader waits for them. In the simulator, whose gangs have only the tree's links, the retry followed
+  after 4.8 s for 5 or 10 of 100 nodes, and 9.8 s for 40 of 400. With a leader that survives, all four cases took 0.9 to 1.0 s.
 - A worker that can send but not receive still sends beacons, so the fence timeout does not help.

@@ -108,6 +108,7 @@ TEST(EarlyFencingTest, SuddenQueuesAndLossAbortNothing) {
     CheckpointingGang gang;
     for (int repetition = 0; repetition < 6; ++repetition) {
       gang.cluster.world.network.get_conditions(kMachine) = conditions;
+      gang.cluster.world.network.get_conditions({kWorkerCount}).delay = 150ms;  // Its answer is late.
       gang.kernel.run_for(4s);
       gang.cluster.world.network.get_conditions(kMachine) = {};
       gang.kernel.run_for(gang.kernel.draw_duration(3s, 4s));

@@ -200,15 +200,11 @@ void WorkerMachine::execute_command(proto::Command& command, TimePoint now) {
 }
 
 void WorkerMachine::answer_silence_query(const proto::SilenceQuery& query) {
-  const std::set<WorkerId> running_ids = host_.find_signs_of_life(query);
-  for (const proto::SilenceQuery::Target& target : query.targets()) {
-    proto::WorkerEvent event;
-    proto::SilenceAnswer& answer = *event.mutable_silence_answer();
-    answer.set_worker_id(target.worker_id());
-    answer.set_query_number(target.query_number());
-    answer.set_has_sign_of_life(running_ids.contains({target.worker_id()}));
-    if (answer.has_sign_of_life() || target.needs_answer()) send_event(std::move(event));
-  }
+  proto::WorkerEvent event;
+  event.mutable_silence_answer()->set_query_number(query.query_number());
+  for (const WorkerId worker_id : host_.find_signs_of_life(query))
+    event.mutable_silence_answer()->add_running_worker_ids(worker_id.value);
+  send_event(std::move(event));
 }
 
 void WorkerMachine::define_stage(proto::DefineStage definition) {

@@ -243,10 +243,13 @@ Duration Membership::get_unexplained_silence(WorkerId worker_id) const {
   return may_be_slow(worker) ? Duration{} : clock_.get_active_time() - worker.sign_of_life_time;
 }
 
+bool Membership::is_overdue(WorkerId worker_id) const {
+  return !is_live(worker_id) || get_unexplained_silence(worker_id) >= kOverdueSilence;
+}
+
 void Membership::suspect_overdue_workers() {
   for (auto& [worker_id, worker] : workers_) {
-    if (worker.state == State::kLive && get_unexplained_silence(worker_id) >= kOverdueSilence)
-      set_state(worker_id, worker, State::kSuspect);
+    if (worker.state == State::kLive && is_overdue(worker_id)) set_state(worker_id, worker, State::kSuspect);
   }
 }
 

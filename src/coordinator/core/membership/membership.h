@@ -57,7 +57,9 @@ class Membership {
   void record_sign_of_life(WorkerId worker_id);
   /// Returns the time since the worker's last message or sign of life, or zero if a delay could explain it.
   Duration get_unexplained_silence(WorkerId worker_id) const;
-  /// Suspects every worker whose heartbeat is overdue, until its next message.
+  /// Whether the worker is not live, or has missed a heartbeat without an explanation.
+  bool is_overdue(WorkerId worker_id) const;
+  /// Suspects every overdue worker, until its next message.
   void suspect_overdue_workers();
   /// Whether an overload or a partition of the leader was likely within the last worker_timeout.
   bool has_recent_correlated_silence() const;

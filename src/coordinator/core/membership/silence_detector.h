@@ -12,13 +12,13 @@ namespace lockstep::coordinator {
 /// meanwhile.
 class SilenceDetector {
  public:
-  SilenceDetector(const HealthTimeouts& timeouts, const LogicalClock& clock, Membership& membership)
-      : timeouts_(timeouts), clock_(clock), membership_(membership) {}
+  SilenceDetector(const HealthTimeouts& timeouts, Membership& membership)
+      : timeouts_(timeouts), membership_(membership) {}
 
   /// Records a heartbeat's report. Returns whether it is the first about this silence.
   bool record_peer_silence(WorkerId reporter_id, WorkerId worker_id, Duration silence);
-  /// Returns whether it is the first sign of life for its query.
-  bool record_answer(const proto::SilenceAnswer& answer);
+  /// Returns the workers whose query it ends with a sign of life.
+  std::vector<WorkerId> record_answer(WorkerId reporter_id, const proto::SilenceAnswer& answer);
   /// Call in each tick. Returns the workers that have just been found to have failed, among those for which
   /// `needs_decision` is true.
   std::vector<WorkerId> find_failed_workers(const std::function<bool(WorkerId)>& needs_decision);
@@ -28,8 +28,8 @@ class SilenceDetector {
  private:
   struct Query {
     uint64_t number = 0;
-    Duration send_time{};
-    bool is_confirmed = false;
+    WorkerId confirming_id;  ///< The peer that reported the silence.
+    std::set<WorkerId> awaited_ids;
   };
 
   struct Silence {
@@ -37,10 +37,10 @@ class SilenceDetector {
     std::optional<Query> query;
   };
 
+  bool is_answered(const Query& query) const;
   void send_queries(const std::vector<WorkerId>& target_ids);
 
   const HealthTimeouts& timeouts_;
-  const LogicalClock& clock_;
   Membership& membership_;
   std::map<WorkerId, Silence> silences_;
   uint64_t query_count_ = 0;

@@ -197,10 +197,9 @@ void WorkerService::handle_event(WorkerId worker_id, const proto::WorkerEvent& e
         handle_peer_silence(worker_id, {peer_id}, from_seconds(seconds));
       break;
     case proto::WorkerEvent::kSilenceAnswer:
-      if (silences_.record_answer(event.silence_answer())) {
-        context_.outbox.add_log_line(
-            fmt::format("silent worker still runs: worker_id={} reporting_worker_id={}",
-                        event.silence_answer().worker_id(), worker_id));
+      for (const WorkerId running_id : silences_.record_answer(worker_id, event.silence_answer())) {
+        context_.outbox.add_log_line(fmt::format(
+            "silent worker still runs: worker_id={} reporting_worker_id={}", running_id, worker_id));
       }
       break;
     case proto::WorkerEvent::kGangLaunched:

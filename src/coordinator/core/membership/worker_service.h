@@ -59,7 +59,7 @@ class WorkerService {
 
   CoreContext& context_;
   JobTable& jobs_;
-  SilenceDetector silences_{context_.options.timeouts, context_.clock, context_.membership};
+  SilenceDetector silences_{context_.options.timeouts, context_.membership};
   std::set<WorkerId> awaited_workers_;  ///< Their registration or inventory is missing during recovery.
   std::set<WorkerId> paging_workers_;   ///< They have not reported all their finished tasks.
   std::optional<Duration> last_report_time_;
