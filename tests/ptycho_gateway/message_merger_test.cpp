@@ -1,5 +1,6 @@
 #include "ptycho/gateway/message_merger.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -14,17 +15,19 @@ using namespace std::chrono_literals;
 constexpr size_t kConnectionCount = 32;
 constexpr TimePoint kStart{1h};
 
-std::vector<std::string> encode_series(std::initializer_list<uint64_t> numbers, uint64_t frame_count) {
+std::vector<std::string> encode_series(std::initializer_list<uint64_t> numbers, uint64_t frame_count,
+                                       bool has_unique_ids = false) {
   const std::vector<uint16_t> counts(4);
   const FrameView frame = make_frame_view({2, 2}, counts);
   std::vector<std::string> messages;
   for (const uint64_t number : numbers) {
+    const SeriesId series{number, has_unique_ids ? std::to_string(messages.size()) : ""};
     messages.push_back(
-        encode_stream_v2_start({number}, {.frame_count = frame_count, .detector_shape = {2, 2}}));
+        encode_stream_v2_start(series, {.frame_count = frame_count, .detector_shape = {2, 2}}));
     for (uint64_t index = 0; index < frame_count; ++index)
       messages.push_back(
-          encode_stream_v2_image_header({number}, index, frame).append(to_string_view(frame.bytes)));
-    messages.push_back(encode_stream_v2_end({number}));
+          encode_stream_v2_image_header(series, index, frame).append(to_string_view(frame.bytes)));
+    messages.push_back(encode_stream_v2_end(series));
   }
   return messages;
 }
@@ -63,6 +66,11 @@ TEST(MessageMergerTest, RestoresTheOrderOfConsecutiveSeries) {
 
 TEST(MessageMergerTest, RestoresTheOrderOfARestartedDetector) {
   for (uint32_t seed = 0; seed < 20; ++seed) check_order(encode_series({9, 1, 1, 2}, 150 + seed), seed);
+}
+
+// An expected failure: journal/bugs/pipeline/takeover-splits-scans.md.
+TEST(MessageMergerTest, RestoresTheOrderOfShortSeriesWithOneNumber) {
+  EXPECT_NONFATAL_FAILURE(check_order(encode_series({7, 7, 7, 7}, 5, /*has_unique_ids=*/true), 0), "merged");
 }
 
 TEST(MessageMergerTest, WaitsForAnIncompleteMessageUntilItsConnectionCloses) {
