@@ -81,6 +81,7 @@ class StepBenchmark {
     wait_for_job();
     run_phase("the last tasks, the end", [&] { return job_ && tick_count_ > 20; });
     LOCKSTEP_CHECK(job_->state() == proto::JOB_STATE_SUCCEEDED);
+    if (options_.is_output) read_output();
     proto::ClientRequest request;
     request.mutable_delete_job_output()->set_job_id(job_->job_id());
     send_request(request);
@@ -88,6 +89,25 @@ class StepBenchmark {
       return std::ranges::count(workers_, 0, &InstantWorker::get_replica_count) == std::ssize(workers_);
     });
     fmt::print("{} tasks have run for {}\n", finished_count_, total_count);
+  }
+
+  void read_output() {
+    proto::ClientRequest request;
+    request.mutable_get_output()->set_job_id(job_->job_id());
+    request.mutable_get_output()->set_stage_index(options_.partition_count > 0 ? 1 : 0);
+    do {
+      request.mutable_get_output()->set_first_task_index(next_task_index_);
+      send_request(request);
+    } while (next_task_index_ != 0);
+    std::ranges::sort(output_writer_ids_);
+    for (const bool holds_lease : {true, true, false}) {
+      storage::wire::CatalogRequest renewal;
+      auto& writer_ids = *renewal.mutable_leases()->mutable_writer_ids();
+      if (holds_lease) writer_ids.Add(output_writer_ids_.begin(), output_writer_ids_.end());
+      request.mutable_storage()->set_body(renewal.SerializeAsString());
+      send_request(request);
+    }
+    run_phase("reading the output", [&] { return tick_count_ > 400; });
   }
 
   template <typename Function>
@@ -194,6 +214,9 @@ class StepBenchmark {
       proto::ClientResponse response;
       LOCKSTEP_CHECK(response.ParseFromString(frame.bytes) && response.error().code() == 0);
       if (response.has_job()) job_ = response.job();
+      if (response.has_manifest()) next_task_index_ = response.next_task_index();
+      for (const proto::Part& part : response.manifest().parts())
+        output_writer_ids_.push_back(part.block().id().writer_id());
       return;
     }
     proto::CoordinatorMessage message;
@@ -211,6 +234,8 @@ class StepBenchmark {
   size_t finished_count_ = 0;
   uint32_t silent_worker_count_ = 0;
   std::optional<proto::JobInfo> job_;
+  uint32_t next_task_index_ = 0;
+  std::vector<uint64_t> output_writer_ids_;
   size_t tick_count_ = 0;
   double cpu_seconds_ = 0;
   std::pair<double, std::string_view> longest_step_;

@@ -99,9 +99,9 @@ TEST_F(RecordWriterTest, DelayedCopyOfRepeatedTransactionHasNoEffect) {
 
 TEST_F(RecordWriterTest, SnapshotRejectsUnknownFormatVersion) {
   proto::RecordEnvelope envelope;
-  envelope.set_format_version(2);
+  envelope.set_format_version(3);
   database_.execute_transaction({.puts = {{kKey, envelope.SerializeAsString()}}});
-  EXPECT_THAT(read_snapshot(), HasError(ErrorCode::kFailedPrecondition, "format version 2"));
+  EXPECT_THAT(read_snapshot(), HasError(ErrorCode::kFailedPrecondition, "format version 3"));
 }
 
 }  // namespace

@@ -85,6 +85,12 @@ void ScriptedCluster::hold_transactions(bool is_held) {
   deliver_messages();
 }
 
+void ScriptedCluster::execute_held_transaction() {
+  core_->handle_transaction_result(database_.execute_transaction(std::exchange(transaction_, {}).value()),
+                                   now_);
+  deliver_messages();
+}
+
 void ScriptedCluster::deliver_messages() {
   while (stop_reason_.ok()) {
     CoordinatorEffects effects = core_->take_effects();

@@ -48,6 +48,8 @@ class ScriptedCluster {
   void set_clock_offset(Duration offset) { clock_offset_ = offset; }
   /// While held, transactions do not reach the store.
   void hold_transactions(bool is_held);
+  /// Lets one transaction through, and holds the next.
+  void execute_held_transaction();
   /// The next transactions apply, but their outcome is reported as unknown.
   void hide_transaction_outcomes(int count) { hidden_outcome_count_ = count; }
   /// Elects another leader in the store, without telling the current one.

@@ -102,6 +102,79 @@ TEST(LargeJobTest, LaunchRecoveryAndDeletionOfSeveralStepsLoseAndRepeatNoTask) {
   EXPECT_EQ(cluster.count_replicas(), 0);
 }
 
+class PagedOutputTest : public testing::Test {
+ protected:
+  static constexpr size_t kTaskCount = 8400;  // Their pages exceed one transaction.
+
+  /// No commit has begun when it returns.
+  PagedOutputTest() {
+    const std::vector<RunningTask> tasks = cluster_.list_tasks(0);
+    for (const RunningTask& task : std::span(tasks).subspan(1)) finish_task(task);
+  }
+
+  void finish_task(const RunningTask& task) {
+    cluster_.finish_task(task, {{task.launch.attempt().task_index(), "a"}});
+  }
+
+  size_t count_stage_keys() {
+    return cluster_.get_database().read_prefix("coordinator/stages/").entries.size();
+  }
+
+  void expect_whole_output() {
+    proto::ClientRequest request;
+    request.mutable_get_output()->set_job_id(job_id_);
+    request.mutable_get_output()->set_first_task_index(0);
+    uint64_t part_count = 0;
+    do {
+      const proto::ClientResponse response = cluster_.execute_request(request).value();
+      ASSERT_LT(response.manifest().parts_size(), kTaskCount);
+      EXPECT_EQ(response.manifest().partition_count(), kTaskCount);
+      for (const proto::Part& part : response.manifest().parts()) {
+        ASSERT_THAT(part.section_keys(), ElementsAre(part_count++));
+        ASSERT_EQ(part.block().worker_ids_size(), 3);
+      }
+      request.mutable_get_output()->set_first_task_index(response.next_task_index());
+    } while (request.get_output().first_task_index() != 0);
+    EXPECT_EQ(part_count, kTaskCount);
+    // A client of an earlier release asks for no pages.
+    EXPECT_EQ(cluster_.get_output(job_id_, 0)->parts_size(), kTaskCount);
+  }
+
+  ScriptedCluster cluster_{4, kTaskCount / 4, {.job_retention = {.duration = 100s, .minimum_duration = 0s}}};
+  uint64_t job_id_ = *cluster_.submit_job(make_job({{.process_count = kTaskCount, .is_output = true}}));
+};
+
+TEST_F(PagedOutputTest, OutlastsFailoversUntilTheJobExpires) {
+  finish_task(cluster_.list_tasks(0).at(0));
+  EXPECT_EQ(cluster_.get_job(job_id_).state(), proto::JOB_STATE_SUCCEEDED);
+  expect_whole_output();
+  ASSERT_OK(cluster_.fail_over());
+  cluster_.advance_time(12s);
+  expect_whole_output();
+  cluster_.advance_time(100s);
+  EXPECT_EQ(count_stage_keys(), 0);
+  EXPECT_EQ(cluster_.count_replicas(), 0);
+}
+
+TEST_F(PagedOutputTest, IsInvisibleUntilTheNextLeaderHasFinishedAnInterruptedCommit) {
+  cluster_.hold_transactions(true);
+  finish_task(cluster_.list_tasks(0).at(0));
+  while (count_stage_keys() == 0) cluster_.execute_held_transaction();
+  ASSERT_LT(count_stage_keys(), kTaskCount / 64);
+  EXPECT_EQ(cluster_.get_job(job_id_).stages(0).state(), proto::JOB_STATE_RUNNING);
+  ASSERT_OK(cluster_.fail_over());
+  cluster_.advance_time(12s);
+  EXPECT_THAT(cluster_.list_tasks(0), IsEmpty());
+  expect_whole_output();
+  proto::ClientRequest request;
+  request.mutable_delete_job_output()->set_job_id(job_id_);
+  ASSERT_OK(cluster_.execute_request(request));
+  ASSERT_OK(cluster_.fail_over());
+  cluster_.advance_time(12s);
+  EXPECT_EQ(count_stage_keys(), 0);
+  EXPECT_EQ(cluster_.count_replicas(), 0);
+}
+
 TEST(SharedInputTest, WorkerReceivesAShuffleWithSectionTablesOnceAndAgainAfterItsRecomputation) {
   ScriptedCluster cluster(3, 1, {.replication_factor = 1});
   ASSERT_OK(cluster.submit_job(

@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include "common/error_message.h"
 #include "proto/storage_control.pb.h"
 #include "storage/format/block_key.h"
@@ -223,6 +225,21 @@ TEST_F(StorageCatalogTest, LeaseSurvivesAFailoverAndAStaleRenewalButExpires) {
   renew_session(1, {});
   advance_time(59s);
   EXPECT_THAT(deleting_worker_ids_, ElementsAre());
+  advance_time(2s);
+  EXPECT_THAT(deleting_worker_ids_, ElementsAre(1));
+}
+
+TEST_F(StorageCatalogTest, LeaseOfVeryManyWritersProtectsEachUntilItsRelease) {
+  std::vector<uint64_t> writer_ids(20'000);
+  std::iota(writer_ids.rbegin(), writer_ids.rend(), 1);
+  renew_session(1, writer_ids);
+  report_replica(1);
+  renew_session(2, writer_ids);
+  writer_ids.pop_back();
+  renew_session(3, writer_ids);
+  advance_time(5s);
+  EXPECT_THAT(deleting_worker_ids_, ElementsAre());
+  renew_session(4, {});
   advance_time(2s);
   EXPECT_THAT(deleting_worker_ids_, ElementsAre(1));
 }

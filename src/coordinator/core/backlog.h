@@ -9,7 +9,7 @@ namespace lockstep::coordinator {
 /// The number of tasks or blocks that one activity may process in one step. Each takes about 10 us.
 inline constexpr size_t kStepItemCount = 1000;
 
-/// Work that nothing waits for. What remains at the end of a term is dropped.
+/// Work that is not urgent, in its order. What remains at the end of a term is dropped.
 class Backlog {
  public:
   /// Processes at most `item_budget` items, subtracts their count, and returns whether it has finished.

@@ -55,6 +55,8 @@ struct CoordinatorOptions {
   Duration launch_timeout = std::chrono::seconds(60);
   /// How long committed, unreplicated task output may stay unreadable after its recomputation has differed.
   Duration divergence_timeout = std::chrono::seconds(30);
+  /// A task stage's job output with a larger manifest is committed in several steps.
+  size_t paged_output_size_bytes = size_t{128} << 10;
   JobRetentionOptions job_retention;
 };
 

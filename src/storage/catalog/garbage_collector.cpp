@@ -16,9 +16,18 @@ constexpr Duration kProvisionalRepairDelay = std::chrono::seconds(2);
 constexpr size_t kMaximumLeaseRecordSizeBytes = 800'024;
 constexpr Duration kManifestLeaseDuration = std::chrono::seconds(5);
 constexpr int kMaximumLeasedWriterCount = 1'000'000;
+constexpr size_t kMaximumCountedWriterCount = 5000;
 // These two apply to one tick.
 constexpr size_t kMaximumProvisionalBlockCount = 2000;
 constexpr size_t kMaximumCollectionBlockCount = 1000;
+
+/// A client sends them in ascending order.
+template <typename Range>
+std::shared_ptr<const std::vector<uint64_t>> make_writer_list(const Range& writer_ids) {
+  std::vector<uint64_t> list = to_vector(writer_ids);
+  if (!std::ranges::is_sorted(list)) std::ranges::sort(list);
+  return std::make_shared<const std::vector<uint64_t>>(std::move(list));
+}
 
 }  // namespace
 
@@ -40,7 +49,7 @@ void GarbageCollector::remove_writer(uint64_t writer_id) {
 void GarbageCollector::restore_lease(const wire::LeaseRecord& record) {
   acquire_lease(
       session_leases_[record.session_id()] = {.expiry_time = kSessionLeaseDuration,
-                                              .writer_ids = to_vector(record.writer_ids()),
+                                              .writer_ids = make_writer_list(record.writer_ids()),
                                               .labeled_uploads = to_vector(record.labeled_uploads()),
                                               .sequence_number = record.sequence_number(),
                                               .is_incomplete = record.is_incomplete()});
@@ -50,7 +59,7 @@ void GarbageCollector::store_lease(uint64_t session_id, const Lease& lease) {
   wire::LeaseRecord record;
   record.set_session_id(session_id);
   record.set_sequence_number(lease.sequence_number);
-  record.mutable_writer_ids()->Add(lease.writer_ids.begin(), lease.writer_ids.end());
+  record.mutable_writer_ids()->Add(lease.writer_ids->begin(), lease.writer_ids->end());
   record.mutable_labeled_uploads()->Add(lease.labeled_uploads.begin(), lease.labeled_uploads.end());
   if (record.ByteSizeLong() > kMaximumLeaseRecordSizeBytes) {
     record.set_is_incomplete(true);
@@ -58,8 +67,8 @@ void GarbageCollector::store_lease(uint64_t session_id, const Lease& lease) {
     record.clear_labeled_uploads();
   }
   const PutOperation put = make_lease_put(record);
-  context_.log.submit_mutation(lease.writer_ids.empty() ? Mutation{.deletes = {{.key = put.key}}}
-                                                        : Mutation{.puts = {put}});
+  context_.log.submit_mutation(lease.writer_ids->empty() ? Mutation{.deletes = {{.key = put.key}}}
+                                                         : Mutation{.puts = {put}});
 }
 
 void GarbageCollector::handle_connection_closed(uint64_t connection_id) {
@@ -79,8 +88,10 @@ Status GarbageCollector::renew_session(const StorageCaller& caller, const wire::
   if (leases.sequence_number() < lease.sequence_number) return {};
   const Duration duration =
       caller.connection_id != 0 ? kConnectedSessionLeaseDuration : kSessionLeaseDuration;
+  WriterList writer_ids = make_writer_list(leases.writer_ids());
+  if (*writer_ids == *lease.writer_ids) writer_ids = lease.writer_ids;
   const Lease previous = std::exchange(lease, {.expiry_time = context_.uptime + duration,
-                                               .writer_ids = to_vector(leases.writer_ids()),
+                                               .writer_ids = std::move(writer_ids),
                                                .labeled_uploads = to_vector(leases.labeled_uploads()),
                                                .sequence_number = leases.sequence_number(),
                                                .connection_id = caller.connection_id});
@@ -94,46 +105,61 @@ Status GarbageCollector::renew_session(const StorageCaller& caller, const wire::
 void GarbageCollector::lease_manifest(const proto::Manifest& manifest) {
   std::set<uint64_t> writer_ids;
   for (const proto::Part& part : manifest.parts()) writer_ids.insert(part.block().id().writer_id());
-  manifest_leases_.push_back({context_.uptime + kManifestLeaseDuration, to_vector(writer_ids)});
+  manifest_leases_.push_back({context_.uptime + kManifestLeaseDuration, make_writer_list(writer_ids)});
   acquire_lease(manifest_leases_.back());
 }
 
+bool GarbageCollector::is_leased(uint64_t writer_id) const {
+  return lease_counts_.contains(writer_id) || std::ranges::any_of(large_leases_, [&](const WriterList& list) {
+           return std::ranges::binary_search(*list, writer_id);
+         });
+}
+
 void GarbageCollector::acquire_lease(const Lease& lease) {
-  for (const uint64_t writer_id : lease.writer_ids) ++lease_counts_[writer_id];
+  if (lease.writer_ids->size() > kMaximumCountedWriterCount) {
+    large_leases_.push_back(lease.writer_ids);
+  } else {
+    for (const uint64_t writer_id : *lease.writer_ids) ++lease_counts_[writer_id];
+  }
   for (const wire::LabeledUploads& uploads : lease.labeled_uploads) {
     const auto policy = std::make_shared<const ReplicationPolicy>(
         ReplicationPolicy{context_.options.replication_factor, to_vector(uploads.required_labels())});
     for (const uint64_t writer_id : uploads.writer_ids()) {
-      if (lease_counts_.contains(writer_id)) upload_policies_.try_emplace(writer_id, policy);
+      if (is_leased(writer_id)) upload_policies_.try_emplace(writer_id, policy);
     }
   }
 }
 
 void GarbageCollector::release_lease(const Lease& lease) {
-  for (const uint64_t writer_id : lease.writer_ids) {
-    if (--lease_counts_.at(writer_id) > 0) continue;
+  if (lease.writer_ids->size() > kMaximumCountedWriterCount) {
+    large_leases_.erase(std::ranges::find(large_leases_, lease.writer_ids));
+    if (!contains_value(large_leases_, lease.writer_ids)) released_leases_.emplace_back(lease.writer_ids, 0);
+    return;
+  }
+  for (const uint64_t writer_id : *lease.writer_ids) {
+    if (--lease_counts_[writer_id] > 0) continue;
     lease_counts_.erase(writer_id);
-    upload_policies_.erase(writer_id);
-    for (const BlockKey key : blocks_.list_unretained_blocks(writer_id)) examine_block(key);
+    examine_unleased_writer(writer_id);
   }
 }
 
+void GarbageCollector::examine_unleased_writer(uint64_t writer_id) {
+  if (is_leased(writer_id)) return;
+  upload_policies_.erase(writer_id);
+  for (const BlockKey key : blocks_.list_unretained_blocks(writer_id)) examine_block(key);
+}
+
 void GarbageCollector::expire_leases() {
-  while (!manifest_leases_.empty() && manifest_leases_.front().expiry_time <= context_.uptime) {
-    release_lease(manifest_leases_.front());
-    manifest_leases_.pop_front();
-  }
   std::erase_if(session_leases_, [&](const auto& entry) {
     if (entry.second.expiry_time > context_.uptime) return false;
-    if (entry.second.is_incomplete || !entry.second.writer_ids.empty()) store_lease(entry.first, {});
+    if (entry.second.is_incomplete || !entry.second.writer_ids->empty()) store_lease(entry.first, {});
     release_lease(entry.second);
     return true;
   });
 }
 
 bool GarbageCollector::is_protected(BlockKey key, const BlockEntry& block) const {
-  return lease_counts_.contains(key.writer_id) ||
-         (!block.was_retained && writer_policies_.contains(key.writer_id));
+  return is_leased(key.writer_id) || (!block.was_retained && writer_policies_.contains(key.writer_id));
 }
 
 bool GarbageCollector::classify_block(BlockKey key) {
@@ -198,6 +224,17 @@ void GarbageCollector::collect_garbage() {
     const BlockKey key = verified_keys_.extract(verified_keys_.begin()).value();
     blocks_.set_outside_pages(key, true);
     examine_block(key);
+  }
+  for (size_t count = 0; count < kMaximumCountedWriterCount && !manifest_leases_.empty() &&
+                         manifest_leases_.front().expiry_time <= context_.uptime;
+       manifest_leases_.pop_front()) {
+    count += 1 + manifest_leases_.front().writer_ids->size();
+    release_lease(manifest_leases_.front());
+  }
+  for (size_t count = 0; count < kMaximumCountedWriterCount && !released_leases_.empty(); ++count) {
+    auto& [writer_ids, examined_count] = released_leases_.front();
+    examine_unleased_writer((*writer_ids)[examined_count]);
+    if (++examined_count == writer_ids->size()) released_leases_.pop_front();
   }
   if (context_.uptime < std::max(next_collection_time_, context_.options.deletion_delay)) return;
   next_collection_time_ = context_.uptime + kCollectionInterval;

@@ -25,9 +25,7 @@ class GarbageCollector {
   bool is_suspended() const { return is_suspended_; }
 
   bool has_writer(uint64_t writer_id) const { return writer_policies_.contains(writer_id); }
-  bool protects_writer(uint64_t writer_id) const {
-    return has_writer(writer_id) || lease_counts_.contains(writer_id);
-  }
+  bool protects_writer(uint64_t writer_id) const { return has_writer(writer_id) || is_leased(writer_id); }
 
   /// Whether unprotected blocks wait for the proof that no page names them.
   bool has_unverified_blocks() const { return !unverified_keys_.empty() || !verifying_keys_.empty(); }
@@ -43,15 +41,19 @@ class GarbageCollector {
   void collect_garbage();
 
  private:
+  using WriterList = std::shared_ptr<const std::vector<uint64_t>>;  ///< Ascending.
+
   struct Lease {
     Duration expiry_time{};
-    std::vector<uint64_t> writer_ids;
+    WriterList writer_ids = std::make_shared<const std::vector<uint64_t>>();
     std::vector<wire::LabeledUploads> labeled_uploads;
     uint64_t sequence_number = 0;
     uint64_t connection_id = 0;  ///< Of the last renewal, while that connection is open.
     bool is_incomplete = false;  ///< Restored from a record that lacks some of the writers.
   };
 
+  bool is_leased(uint64_t writer_id) const;
+  void examine_unleased_writer(uint64_t writer_id);
   bool is_protected(BlockKey key, const BlockEntry& block) const;
   /// Returns whether the block is garbage. One that only a page can protect starts to wait for a
   /// verification.
@@ -69,8 +71,11 @@ class GarbageCollector {
   ShardedMap<uint64_t, std::shared_ptr<const ReplicationPolicy>> writer_policies_;
   std::deque<std::pair<Duration, BlockKey>> provisional_candidates_;  ///< In order of their due time.
   std::map<uint64_t, Lease> session_leases_;
-  std::deque<Lease> manifest_leases_;                  ///< In order of expiry.
-  std::unordered_map<uint64_t, size_t> lease_counts_;  ///< By writer identifier.
+  std::deque<Lease> manifest_leases_;          ///< In order of expiry.
+  ShardedMap<uint64_t, size_t> lease_counts_;  ///< By writer identifier.
+  /// These have too many writers to count them in one step.
+  std::vector<WriterList> large_leases_;
+  std::deque<std::pair<WriterList, size_t>> released_leases_;  ///< With the number of examined writers.
   /// Of the leased writers that have required labels.
   std::unordered_map<uint64_t, std::shared_ptr<const ReplicationPolicy>> upload_policies_;
   std::set<BlockKey> candidates_;

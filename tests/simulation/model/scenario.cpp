@@ -23,6 +23,7 @@ ClusterShape draw_cluster_shape(Kernel& kernel, const ScenarioOptions& options) 
   for (uint32_t& slot_count : shape.slot_counts) slot_count = is_large ? 1 : kernel.draw_integer(1, 3);
   if (options.has_storage_faults) shape.stream_replication_factor = kernel.draw_integer(2, 3);
   shape.pages_out_datasets = kernel.draw_boolean(0.25);
+  shape.commits_in_pages = kernel.draw_boolean(0.4);
   return shape;
 }
 

@@ -91,7 +91,8 @@ void SimulatedCoordinator::load_core(const MetadataSnapshot& snapshot) {
                                    .resident_dataset_duration = {},
                                    .compaction_bytes_per_second = 0,  // The simulated stores cannot merge.
                                    .timeouts = world_.shape.timeouts,
-                                   .get_confirmation_age = get_confirmation_age};
+                                   .get_confirmation_age = get_confirmation_age,
+                                   .paged_output_size_bytes = world_.shape.commits_in_pages ? 0 : SIZE_MAX};
   // The server loads on another thread, so this is not a step.
   Result<std::unique_ptr<CoordinatorCore>> core = CoordinatorCore::load(options, snapshot, kernel.get_time());
   kernel.check_invariant(core.ok(), "the records do not load: {}", core.status().message());

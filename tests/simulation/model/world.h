@@ -29,6 +29,7 @@ struct ClusterShape {
   Duration minimum_task_duration = 5ms;
   Duration maximum_task_duration = 3s;
   HealthTimeouts timeouts;
+  bool commits_in_pages = false;
   bool pages_out_datasets = false;  ///< Jobs then save their outputs.
 };
 

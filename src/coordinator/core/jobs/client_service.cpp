@@ -248,7 +248,17 @@ Status ClientService::get_output(Caller caller, const Session& session, const pr
   LOCKSTEP_RETURN_IF_ERROR(jobs_.check_access(session.principal, job_id));
   proto::ClientResponse response;
   proto::Manifest& manifest = *response.mutable_manifest();
-  LOCKSTEP_ASSIGN_OR_RETURN(manifest, jobs_.get_output({job_id, request.stage_index()}));
+  const StageKey stage{job_id, request.stage_index()};
+  if (const auto output = jobs_.find_paged_output(stage);
+      output != nullptr && request.has_first_task_index()) {
+    uint32_t next_index = 0;
+    std::tie(manifest, next_index) = output->make_manifest_page(request.first_task_index());
+    response.set_next_task_index(next_index < output->get_fragment_count() ? next_index : 0);
+  } else {
+    LOCKSTEP_ASSIGN_OR_RETURN(manifest, jobs_.get_output(stage));
+    if (request.first_task_index() > 0)
+      return make_error(ErrorCode::kInvalidArgument, "first_task_index is set, but the output has one page");
+  }
   context_.catalog->lease_manifest(manifest);
   context_.catalog->fill_locations(manifest);
   if (!session.principal.is_administrator) storage::add_read_grants(context_.options.data_key, manifest);

@@ -2,17 +2,28 @@
 
 #include <algorithm>
 
-#include "coordinator/core/records/record_keys.h"
+#include "coordinator/core/jobs/task_pages.h"
 
 namespace lockstep::coordinator {
+namespace {
 
-void JobArchive::add_job(proto::EndedJobRecord record) {
+ReplicationPolicy make_output_policy(const CoreContext& context, const proto::EndedJobRecord& record) {
+  return {context.options.replication_factor,
+          {record.required_labels().begin(), record.required_labels().end()}};
+}
+
+}  // namespace
+
+void JobArchive::add_job(proto::EndedJobRecord record, PagedOutputs paged_outputs) {
   const JobId job_id{record.info().job_id()};
   EndedJob& job = jobs_[job_id];
   job.record_size_bytes = record.ByteSizeLong();
-  const ReplicationPolicy policy{context_.options.replication_factor,
-                                 {record.required_labels().begin(), record.required_labels().end()}};
+  job.paged_outputs = std::move(paged_outputs);
+  for (const auto& [stage_index, output] : job.paged_outputs)
+    job.record_size_bytes += output->get_manifest_size_bytes();
+  const ReplicationPolicy policy = make_output_policy(context_, record);
   for (proto::EndedJobRecord::Output& output : *record.mutable_outputs()) {
+    if (output.has_pages()) output.clear_pages();
     if (!output.has_manifest()) continue;
     job.outputs.try_emplace(output.stage_index(), context_, std::move(*output.mutable_manifest()), policy);
     output.clear_manifest();
@@ -27,6 +38,23 @@ void JobArchive::add_job(proto::EndedJobRecord record) {
   job.summary = record.info();
   *record.mutable_info()->mutable_stages() = std::move(stages);
   job.record = std::move(record);
+}
+
+Status JobArchive::restore_job(proto::EndedJobRecord record, const RecordSnapshot& snapshot) {
+  const JobId job_id{record.info().job_id()};
+  PagedOutputs paged_outputs;
+  for (const proto::EndedJobRecord::Output& output : record.outputs()) {
+    if (!output.has_pages()) continue;
+    const proto::EndedJobRecord::PagedOutput& pages = output.pages();
+    const auto dataset = paged_outputs[output.stage_index()] = std::make_shared<JobDataset>(
+        context_, job_id, "a job's output",
+        pages.has_partition_count() ? std::optional(pages.partition_count()) : std::nullopt,
+        make_output_policy(context_, record));
+    LOCKSTEP_RETURN_IF_ERROR(
+        restore_task_pages(snapshot, {job_id, output.stage_index()}, pages.task_count(), *dataset).status());
+  }
+  add_job(std::move(record), std::move(paged_outputs));
+  return {};
 }
 
 void JobArchive::update_info(proto::JobInfo info) {
@@ -60,6 +88,7 @@ std::optional<proto::EndedJobRecord> JobArchive::remove_expired_job() {
 proto::EndedJobRecord JobArchive::extract_job(JobId job_id) {
   auto entry = jobs_.extract(job_id);
   EndedJob& job = entry.mapped();
+  if (!job.paged_outputs.empty()) context_.writer.add_deletion_to_last_update(make_stage_key_prefix(job_id));
   RetentionQueue& queue = get_queue(job);
   queue.jobs_by_end_time.erase({job.summary.end_time(), job_id});
   queue.record_size_bytes -= job.record_size_bytes;

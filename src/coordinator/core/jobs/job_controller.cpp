@@ -303,7 +303,7 @@ bool JobController::commit_results() {
     if (stage.get_underreplicated_output() != nullptr) {
       awaited_output = stage.get_underreplicated_output();
     } else if (!stage.has_missing_output()) {
-      stage.commit_output();
+      stage.advance_commit();
     }
     is_complete &= stage.is_committed();
     if (spec.saved_name().empty()) continue;
@@ -394,6 +394,15 @@ std::optional<proto::Manifest> JobController::find_output(uint32_t stage_index) 
   return stages_[stage_index]->make_output_manifest();
 }
 
+std::shared_ptr<JobDataset> JobController::find_paged_output(uint32_t stage_index) const {
+  if (stage_index >= stages_.size() || !stages_[stage_index]->is_commit_durable()) return nullptr;
+  return stages_[stage_index]->get_spec().saved_name().empty() ? get_paged_output(stage_index) : nullptr;
+}
+
+std::shared_ptr<JobDataset> JobController::get_paged_output(uint32_t stage_index) const {
+  return stages_.at(stage_index)->find_paged_output();
+}
+
 proto::JobInfo JobController::describe_ended_job() const {
   proto::JobInfo info = make_job_info();
   info.set_end_time(end_time_.value());
@@ -420,6 +429,9 @@ proto::EndedJobRecord JobController::make_ended_record() {
     output.set_stage_index(index);
     if (completed_saves_.contains(index)) {
       output.set_saved_name(record_.spec().stages(index).saved_name());
+    } else if (const auto paged = stages_[index]->find_paged_output()) {
+      output.mutable_pages()->set_task_count(paged->get_fragment_count());
+      if (!paged->is_narrow()) output.mutable_pages()->set_partition_count(paged->get_partition_count());
     } else {
       *output.mutable_manifest() = stages_[index]->make_output_manifest();
     }

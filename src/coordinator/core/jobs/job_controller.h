@@ -52,6 +52,10 @@ class JobController final : private StageOwner {
   proto::JobInfo describe_job(bool includes_processes) const;
   /// Returns nothing unless the stage has is_output and its commit is durable.
   std::optional<proto::Manifest> find_output(uint32_t stage_index);
+  /// Returns nullptr unless the output is durably committed in pages, and no saved dataset will replace them.
+  std::shared_ptr<JobDataset> find_paged_output(uint32_t stage_index) const;
+  /// For an output of make_ended_record that has pages.
+  std::shared_ptr<JobDataset> get_paged_output(uint32_t stage_index) const;
 
   /// These require has_ended.
   proto::JobInfo describe_ended_job() const;

@@ -7,6 +7,8 @@ namespace {
 
 // Stands for the sections of other partitions, which only determine offsets.
 constexpr uint64_t kFillerSectionKey = std::numeric_limits<uint64_t>::max();
+/// About 2,000 blocks.
+constexpr size_t kManifestPageSizeBytes = size_t{128} << 10;
 
 void add_filler_section(proto::Part& part, uint64_t size_bytes) {
   if (size_bytes == 0) return;
@@ -62,8 +64,12 @@ std::unique_ptr<RetainedManifest> JobDataset::set_fragment(uint32_t index, proto
     dataset->set_readable(index, is_readable);
     dataset->context_.jobs_to_plan.insert(dataset->job_id_);
   };
-  return exchange_data(index, std::make_unique<RetainedManifest>(context_, std::move(manifest), policy_,
-                                                                 on_readability_changed));
+  auto data =
+      std::make_unique<RetainedManifest>(context_, std::move(manifest), policy_, on_readability_changed);
+  data->observe_durability([observer = observer_.get(), index](bool is_durable) {
+    if (JobDataset* dataset = *observer) dataset->fragments_[index].is_durable = is_durable;
+  });
+  return exchange_data(index, std::move(data));
 }
 
 void JobDataset::reset_fragment(uint32_t index, std::optional<Fingerprint> fingerprint) {
@@ -129,8 +135,11 @@ std::optional<Fingerprint> JobDataset::get_fingerprint(PartitionSelection select
 
 bool JobDataset::await_durability() {
   bool is_durable = true;
+  // The copies can lack the events of the current step.
+  const bool uses_copies = fragments_.size() > kStepItemCount;
   for (const Fragment& fragment : fragments_) {
-    if (fragment.data != nullptr) is_durable &= fragment.data->await_durability(job_id_);
+    if (fragment.data != nullptr && !(uses_copies && fragment.is_durable))
+      is_durable &= fragment.data->await_durability(job_id_);
   }
   return is_durable;
 }
@@ -148,6 +157,19 @@ proto::Manifest JobDataset::make_manifest(PartitionSelection selection) {
     manifest.mutable_parts()->MergeFrom(fragments_[index].data->get_manifest().parts());
   }
   return manifest;
+}
+
+std::pair<proto::Manifest, uint32_t> JobDataset::make_manifest_page(uint32_t first_index) const {
+  proto::Manifest manifest;
+  manifest.set_partition_count(get_partition_count());
+  uint32_t index = first_index;
+  for (size_t size_bytes = 0; index < fragments_.size() && size_bytes < kManifestPageSizeBytes; ++index) {
+    LOCKSTEP_CHECK(fragments_[index].data != nullptr);
+    const proto::Manifest& fragment = fragments_[index].data->get_manifest();
+    manifest.mutable_parts()->MergeFrom(fragment.parts());
+    size_bytes += 1 + fragment.ByteSizeLong();
+  }
+  return {std::move(manifest), index};
 }
 
 void JobDataset::build_section_index() {

@@ -79,13 +79,13 @@ Status JobTable::load_records(const RecordSnapshot& snapshot) {
     LOCKSTEP_RETURN_IF_ERROR(snapshot.parse_record(key, record));
     job_ids_by_submission_key_[{record.info().user(), record.submission_key()}] = {record.info().job_id()};
     logs_.append_gap_notice({record.info().job_id()}, kFailoverGapCause);
-    archive_.add_job(std::move(record));
+    LOCKSTEP_RETURN_IF_ERROR(archive_.restore_job(std::move(record), snapshot));
   }
   for (const std::string& key : snapshot.list_keys(kJobKeyPrefix)) {
     proto::JobRecord record;
     LOCKSTEP_RETURN_IF_ERROR(snapshot.parse_record(key, record));
-    if (archive_.find_job({record.job_id()}) != nullptr) {
-      delete_active_records(record);
+    if (const JobArchive::EndedJob* ended_job = archive_.find_job({record.job_id()})) {
+      delete_active_records(record, ended_job->paged_outputs);
       continue;
     }
     JobController& job = add_controller(std::move(record));
@@ -186,22 +186,34 @@ void JobTable::write_ended_record(JobController& job) {
     context_.outbox.add_log_line(
         fmt::format("job failed: job_id={} reason={:?}", job_id, record.info().error().message()));
   }
-  context_.writer.put_record(make_ended_job_key(job_id), record);
-  delete_active_records(job.get_record());
-  context_.writer.call_when_durable([this, &job, job_id, record = std::move(record)]() mutable {
-    archive_.add_job(std::move(record));
-    archive_.update_info(job.describe_ended_job());
-    ending_jobs_.erase(job_id);
-    set_datasets_pinned(job.get_record(), false);
-    context_.jobs_to_plan.insert(job_id);
-    context_.updated_jobs.insert(job_id);
-  });
+  JobArchive::PagedOutputs paged_outputs;
+  for (const proto::EndedJobRecord::Output& output : record.outputs()) {
+    if (output.has_pages()) paged_outputs[output.stage_index()] = job.get_paged_output(output.stage_index());
+  }
+  context_.writer.put_record(make_ended_job_key(job_id), record,
+                             paged_outputs.empty() ? kRecordFormatVersion : kPagedOutputFormatVersion);
+  delete_active_records(job.get_record(), paged_outputs);
+  context_.writer.call_when_durable(
+      [this, &job, job_id, record = std::move(record), paged_outputs]() mutable {
+        archive_.add_job(std::move(record), std::move(paged_outputs));
+        archive_.update_info(job.describe_ended_job());
+        ending_jobs_.erase(job_id);
+        set_datasets_pinned(job.get_record(), false);
+        context_.jobs_to_plan.insert(job_id);
+        context_.updated_jobs.insert(job_id);
+      });
 }
 
-void JobTable::delete_active_records(const proto::JobRecord& record) {
+void JobTable::delete_active_records(const proto::JobRecord& record,
+                                     const JobArchive::PagedOutputs& paged_outputs) {
+  const JobId job_id{record.job_id()};
+  if (paged_outputs.empty()) context_.writer.delete_records(make_stage_key_prefix(job_id));
+  for (int index = 0; !paged_outputs.empty() && index < record.spec().stages_size(); ++index) {
+    const std::string key = make_stage_key(job_id, index);
+    paged_outputs.contains(index) ? context_.writer.delete_record(key) : context_.writer.delete_records(key);
+  }
   // The job's record goes last, so that a new leader can repeat an interrupted deletion.
-  context_.writer.delete_records(make_stage_key_prefix({record.job_id()}));
-  context_.writer.delete_record(make_job_key({record.job_id()}));
+  context_.writer.delete_record(make_job_key(job_id));
 }
 
 void JobTable::remove_controller(JobController& job) {
@@ -288,7 +300,17 @@ Status JobTable::check_access(const Principal& principal, JobId job_id) const {
                     principal.user);
 }
 
+std::shared_ptr<JobDataset> JobTable::find_paged_output(StageKey stage) const {
+  if (const JobArchive::EndedJob* ended_job = archive_.find_job(stage.job_id)) {
+    const auto output = ended_job->paged_outputs.find(stage.stage_index);
+    return output == ended_job->paged_outputs.end() ? nullptr : output->second;
+  }
+  const JobController* job = find_controller(stage.job_id);
+  return job == nullptr ? nullptr : job->find_paged_output(stage.stage_index);
+}
+
 Result<proto::Manifest> JobTable::get_output(StageKey stage) const {
+  if (const auto output = find_paged_output(stage)) return output->make_manifest(kAllPartitions);
   if (const JobArchive::EndedJob* ended_job = archive_.find_job(stage.job_id)) {
     const auto output = ended_job->outputs.find(stage.stage_index);
     if (output != ended_job->outputs.end()) return output->second.get_manifest();

@@ -39,6 +39,8 @@ class JobTable final : public ClusterView {
   proto::Logs read_logs(JobId job_id, uint64_t cursor) const;
   /// Returns the durably committed output, without locations, or kNotFound.
   Result<proto::Manifest> get_output(StageKey stage) const;
+  /// Returns nullptr unless that output is in pages, and will stay there.
+  std::shared_ptr<JobDataset> find_paged_output(StageKey stage) const;
   const JobArchive& get_archive() const { return archive_; }
   AccountService& get_accounts() { return accounts_; }
   LogStore& get_log_store() { return logs_; }
@@ -65,7 +67,8 @@ class JobTable final : public ClusterView {
   JobController& add_controller(proto::JobRecord record);
   void set_datasets_pinned(const proto::JobRecord& record, bool is_pinned);
   void write_ended_record(JobController& job);
-  void delete_active_records(const proto::JobRecord& record);
+  /// Keeps the pages of `paged_outputs`.
+  void delete_active_records(const proto::JobRecord& record, const JobArchive::PagedOutputs& paged_outputs);
   void remove_controller(JobController& job);
 
   CoreContext& context_;

@@ -16,8 +16,9 @@ StageController::StageController(StageDefinition definition, std::optional<uint3
       key_(definition.key),
       spec_(definition.spec),
       inputs_(std::move(definition.inputs)),
-      output_(context_, key_.job_id, fmt::format("the output of stage \"{}\"", spec_.name()),
-              output_partition_count, std::move(definition.output_policy)) {}
+      shared_output_(std::make_shared<JobDataset>(
+          context_, key_.job_id, fmt::format("the output of stage \"{}\"", spec_.name()),
+          output_partition_count, std::move(definition.output_policy))) {}
 
 proto::StageInfo StageController::describe_stage(DescriptionOptions options) const {
   proto::StageInfo info;

@@ -63,6 +63,11 @@ class StageController {
   virtual void plan_work() = 0;
   /// Fixes the output of the stage and of its ancestors. Does nothing if it is incomplete or committed.
   virtual void commit_output() {}
+  /// Like commit_output, but a large output takes further steps, and then requests a plan. Call it in each
+  /// plan in which the commit is possible.
+  virtual void advance_commit() { commit_output(); }
+  /// Returns nullptr unless the output is committed in pages. The archive then keeps them, and this dataset.
+  virtual std::shared_ptr<JobDataset> find_paged_output() const { return nullptr; }
   /// Lets the next leader find the complete output of the stage and of its ancestors, without fixing it.
   virtual void record_uncommitted_output() {}
   /// Like commit_output, for the first `count` fragments, which exist. The output may still be growing.
@@ -147,7 +152,8 @@ class StageController {
   const StageKey key_;
   const proto::Stage& spec_;
   const StageInputs inputs_;
-  JobDataset output_;
+  const std::shared_ptr<JobDataset> shared_output_;
+  JobDataset& output_ = *shared_output_;
   std::vector<StageController*> consumers_;
   const JobDataset* underreplicated_output_ = nullptr;
   bool has_missing_output_ = false;

@@ -52,6 +52,7 @@ void TaskStage::update_task_count() {
 }
 
 void TaskStage::discard_stale_work() {
+  paged_commit_.reset();
   for (uint32_t index = 0; index < tasks_.size(); ++index) {
     const Task& task = tasks_[index];
     const std::optional<Fingerprint> input_fingerprint = inputs_.compute_fingerprint(index);
@@ -339,8 +340,8 @@ void TaskStage::accept_output(const Attempt& attempt, Fingerprint input_fingerpr
   const std::unique_ptr<RetainedManifest> previous_data =
       output_.set_fragment(task_index, std::move(manifest));
   const bool is_stored = output_.get_policy().replication_factor > 0;
-  if (is_committed_ && is_stored) write_record();
-  if (!is_committed_ && is_task_committed(task_index) && is_stored) write_pages(task_index, task_index + 1);
+  if (is_stored && is_task_committed(task_index))
+    is_committed_&& paged_task_count_ == 0 ? write_record() : write_pages(task_index, task_index + 1);
   const Status size_status =
       check_manifest_size(output_.get_description(), output_.get_manifest_size_bytes(),
                           is_stored && !is_stored_only_in_pages() ? kMaximumCoordinatorMessageSizeBytes
@@ -363,7 +364,14 @@ void TaskStage::accept_output(const Attempt& attempt, Fingerprint input_fingerpr
 void TaskStage::commit_output() {
   if (is_committed_ || !output_.get_fingerprint(kAllPartitions)) return;
   commit_producers();
-  write_record();
+  if (needs_paged_commit()) {
+    commit_fragments(paged_task_count_ = output_.get_fragment_count());
+    proto::TaskStageRecord record;
+    record.set_paged_task_count(paged_task_count_);
+    context_.writer.put_record(get_record_key(), record, kPagedOutputFormatVersion);
+  } else {
+    write_record();
+  }
   mark_committed();
 }
 
@@ -400,6 +408,7 @@ void TaskStage::write_record(bool is_uncommitted) {
 void TaskStage::stop_processes(const Status& /*cause*/) {
   while (!attempts_.empty()) kill_attempt(attempts_.begin()->first);
   clear_reported_results();
+  paged_commit_.reset();
   context_.scheduling_store.remove_eviction_counts(key_);
   retry_calls_.clear();
   divergence_timeout_.cancel();

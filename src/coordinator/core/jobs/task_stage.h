@@ -40,6 +40,8 @@ class TaskStage final : public StageController {
   void discard_stale_work() override;
   void plan_work() override;
   void commit_output() override;
+  void advance_commit() override;
+  std::shared_ptr<JobDataset> find_paged_output() const override;
   void record_uncommitted_output() override;
   void commit_fragments(uint32_t count) override;
   void release_fragments(uint32_t count) override;
@@ -118,9 +120,10 @@ class TaskStage final : public StageController {
   void update_recorded_task_count();
   /// Whether no record or message has the whole output, so that a gang's backlog may exceed their limit.
   bool is_stored_only_in_pages() const;
+  bool needs_paged_commit() const;
+  /// Has the contract of Backlog::Work.
+  bool commit_next_pages(size_t& item_budget);
   void write_pages(uint32_t first_index, uint32_t end_index);
-  /// `manifest` is nullptr or empty if the record omits the output.
-  void restore_output(uint32_t task_index, Fingerprint fingerprint, proto::Manifest* manifest);
 
   /// Repeats itself. A service instance would otherwise never leave a draining worker.
   void evict_drained_instances();
@@ -147,6 +150,9 @@ class TaskStage final : public StageController {
   std::map<std::pair<uint32_t, uint32_t>, proto::Failure>
       reported_failures_;  ///< By task index and attempt number.
   bool is_record_current_ = false;
+  uint32_t paged_task_count_ = 0;  ///< As in the stage's record.
+  std::shared_ptr<TaskStage*>
+      paged_commit_;  ///< Set while the last plan permits it. The backlog observes it.
   uint32_t released_fragment_count_ = 0;
   uint32_t recorded_task_count_ = 0;  ///< Durable pages have their outputs, or those are released.
   std::vector<uint32_t> diverged_tasks_;

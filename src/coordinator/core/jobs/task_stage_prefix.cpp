@@ -1,16 +1,50 @@
-// The commit of the leading tasks of a TaskStage, whose outputs a gang has received as batches.
+// The commit of the leading tasks of a TaskStage, whose outputs a gang has received as batches, or are
+// too many for one step.
 #include <algorithm>
 
+#include "coordinator/core/jobs/task_pages.h"
 #include "coordinator/core/jobs/task_stage.h"
 #include "coordinator/core/records/record_keys.h"
 
 namespace lockstep::coordinator {
 namespace {
 
-/// Each commit replaces the last page, and adds further ones.
-constexpr uint32_t kPageTaskCount = 64;
+/// Writing this much of a manifest takes the time of one item of a step.
+constexpr size_t kItemSizeBytes = 500;
 
 }  // namespace
+
+bool TaskStage::needs_paged_commit() const {
+  return spec_.is_output() && !is_service() &&
+         output_.get_manifest_size_bytes() > context_.options.paged_output_size_bytes;
+}
+
+void TaskStage::advance_commit() {
+  if (is_committed_ || !output_.get_fingerprint(kAllPartitions)) return;
+  if (!needs_paged_commit() || has_committed_fragments(output_.get_fragment_count())) return commit_output();
+  paged_commit_ = std::make_shared<TaskStage*>(this);
+  context_.backlog.add_work([stage = std::weak_ptr(paged_commit_)](size_t& item_budget) {
+    return stage.expired() || (*stage.lock())->commit_next_pages(item_budget);
+  });
+}
+
+bool TaskStage::commit_next_pages(size_t& item_budget) {
+  // That plan may discard outputs. Otherwise it continues the commit.
+  if (context_.jobs_to_plan.contains(key_.job_id) || is_committed_) return true;
+  const uint32_t task_count = output_.get_fragment_count();
+  uint32_t end_index = committed_fragment_count_;
+  for (; end_index < task_count && (item_budget > 0 || end_index % kPageTaskCount != 0); ++end_index) {
+    const proto::Manifest& manifest = output_.get_fragment_data(end_index)->get_manifest();
+    item_budget -= std::min(item_budget, 1 + manifest.ByteSizeLong() / kItemSizeBytes);
+  }
+  commit_fragments(end_index);
+  if (end_index == task_count) request_plan();
+  return end_index == task_count;
+}
+
+std::shared_ptr<JobDataset> TaskStage::find_paged_output() const {
+  return paged_task_count_ > 0 ? shared_output_ : nullptr;
+}
 
 void TaskStage::commit_fragments(uint32_t count) {
   if (has_committed_fragments(count)) return;
@@ -79,25 +113,12 @@ void TaskStage::write_pages(uint32_t first_index, uint32_t end_index) {
 }
 
 Status TaskStage::restore_pages(const RecordSnapshot& snapshot) {
-  for (uint32_t page = 0; !is_committed_; ++page) {
-    const std::string key = make_task_page_key(key_.job_id, key_.stage_index, page);
-    if (!snapshot.bodies.contains(key)) break;
-    proto::TaskStageRecord record;
-    LOCKSTEP_RETURN_IF_ERROR(snapshot.parse_record(key, record));
-    if (committed_fragment_count_ != page * kPageTaskCount ||
-        record.outputs_size() != record.output_fingerprints_size())
-      return make_error(ErrorCode::kDataLoss, "metadata record {} does not continue the previous page", key);
-    const uint32_t first_index = committed_fragment_count_;
-    committed_fragment_count_ += record.output_fingerprints_size();
-    if (tasks_.size() < committed_fragment_count_) {
-      tasks_.resize(committed_fragment_count_);
-      output_.set_fragment_count(committed_fragment_count_, /*is_final=*/false);
-    }
-    for (int offset = 0; offset < record.outputs_size(); ++offset)
-      restore_output(first_index + offset, record.output_fingerprints(offset),
-                     record.mutable_outputs(offset));
-    record_start();
-  }
+  if (is_committed_) return {};
+  LOCKSTEP_ASSIGN_OR_RETURN(committed_fragment_count_,
+                            restore_task_pages(snapshot, key_, paged_task_count_, output_));
+  tasks_.resize(output_.get_fragment_count());
+  is_committed_ = is_commit_durable_ = paged_task_count_ > 0;
+  if (committed_fragment_count_ > 0 && !is_committed_) record_start();
   return {};
 }
 

@@ -3,6 +3,7 @@
 
 #include "common/error_message.h"
 #include "common/failure_message.h"
+#include "coordinator/core/jobs/task_pages.h"
 #include "coordinator/core/jobs/task_stage.h"
 
 namespace lockstep::coordinator {
@@ -189,6 +190,8 @@ std::string TaskStage::describe_lost_data() const {
 Status TaskStage::restore_record(const RecordSnapshot& snapshot) {
   proto::TaskStageRecord record;
   LOCKSTEP_RETURN_IF_ERROR(snapshot.parse_record(get_record_key(), record));
+  paged_task_count_ = record.paged_task_count();
+  if (paged_task_count_ > 0) return {};
   const auto task_count = static_cast<uint32_t>(record.output_fingerprints_size());
   tasks_.resize(task_count);
   output_.set_fragment_count(task_count, /*is_final=*/true);
@@ -196,20 +199,12 @@ Status TaskStage::restore_record(const RecordSnapshot& snapshot) {
     if (std::ranges::binary_search(record.unfinished_task_indices(), static_cast<uint32_t>(index))) continue;
     if (index < record.input_fingerprints_size())
       tasks_[index].input_fingerprint = record.input_fingerprints(index);
-    restore_output(index, record.output_fingerprints(index),
-                   index < record.outputs_size() ? record.mutable_outputs(index) : nullptr);
+    restore_fragment(output_, index, record.output_fingerprints(index),
+                     index < record.outputs_size() ? record.mutable_outputs(index) : nullptr);
   }
   is_committed_ = is_commit_durable_ = !record.is_uncommitted();
   if (!is_committed_) record_start();
   return {};
-}
-
-void TaskStage::restore_output(uint32_t task_index, Fingerprint fingerprint, proto::Manifest* manifest) {
-  if (manifest != nullptr && compute_fingerprint(*manifest) == fingerprint) {
-    output_.set_fragment(task_index, std::move(*manifest));
-  } else {
-    output_.reset_fragment(task_index, fingerprint);
-  }
 }
 
 bool TaskStage::adopt_running_task(WorkerId worker_id, const proto::TaskAttempt& attempt) {

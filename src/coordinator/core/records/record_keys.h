@@ -8,6 +8,8 @@
 namespace lockstep::coordinator {
 
 inline constexpr uint32_t kRecordFormatVersion = 1;
+/// Of the records that refer to pages of a job's output, which an earlier release would not find.
+inline constexpr uint32_t kPagedOutputFormatVersion = 2;
 /// Separates a record's key from the suffix of one of its chunks.
 inline constexpr char kChunkSeparator = '#';
 

@@ -16,10 +16,12 @@ Result<proto::RecordEnvelope> parse_envelope(const MetadataEntry& entry) {
   if (!envelope.ParseFromString(entry.value)) {
     return make_error(ErrorCode::kDataLoss, "the envelope of metadata record {} is corrupt", entry.key);
   }
-  if (envelope.format_version() != kRecordFormatVersion) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "metadata record {} has format version {}, but this coordinator reads version {}",
-                      entry.key, envelope.format_version(), kRecordFormatVersion);
+  if (envelope.format_version() != kRecordFormatVersion &&
+      envelope.format_version() != kPagedOutputFormatVersion) {
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "metadata record {} has format version {}, but this coordinator reads versions {} and {}", entry.key,
+        envelope.format_version(), kRecordFormatVersion, kPagedOutputFormatVersion);
   }
   return envelope;
 }

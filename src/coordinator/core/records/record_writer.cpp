@@ -1,6 +1,5 @@
 #include "coordinator/core/records/record_writer.h"
 
-#include "coordinator/core/records/record_keys.h"
 #include "proto/records.pb.h"
 
 namespace lockstep::coordinator {
@@ -10,10 +9,11 @@ constexpr size_t kChunkSizeBytes = 700'000;
 
 }  // namespace
 
-void RecordWriter::put_record(const std::string& key, const google::protobuf::MessageLite& record) {
+void RecordWriter::put_record(const std::string& key, const google::protobuf::MessageLite& record,
+                              uint32_t format_version) {
   Mutation mutation = extract_chunk_deletion(key);
   proto::RecordEnvelope envelope;
-  envelope.set_format_version(kRecordFormatVersion);
+  envelope.set_format_version(format_version);
   std::string body = record.SerializeAsString();
   if (body.size() <= kChunkSizeBytes) {
     envelope.set_body(std::move(body));
@@ -40,10 +40,18 @@ void RecordWriter::delete_record(const std::string& key) {
 }
 
 void RecordWriter::delete_records(const std::string& prefix) {
+  submit_mutation(extract_prefix_deletion(prefix));
+}
+
+void RecordWriter::add_deletion_to_last_update(const std::string& prefix) {
+  extend_mutation(get_next_mutation_index() - 1, extract_prefix_deletion(prefix));
+}
+
+Mutation RecordWriter::extract_prefix_deletion(const std::string& prefix) {
   auto entry = chunk_prefixes_.lower_bound(prefix);
   while (entry != chunk_prefixes_.end() && entry->first.starts_with(prefix))
     entry = chunk_prefixes_.erase(entry);
-  submit_mutation({.deletes = {{.key = prefix, .is_prefix = true}}});
+  return {.deletes = {{.key = prefix, .is_prefix = true}}};
 }
 
 void RecordWriter::delete_orphan_chunks(const RecordSnapshot& snapshot) {

@@ -35,7 +35,13 @@ bool RetainedManifest::await_durability(JobId job_id) {
   return false;
 }
 
+void RetainedManifest::observe_durability(std::function<void(bool)> on_update) {
+  on_durability_update_ = std::move(on_update);
+  on_durability_update_(is_durable());
+}
+
 void RetainedManifest::update_readability() {
+  if (on_durability_update_) on_durability_update_(is_durable());
   if (awaiting_job_id_ && is_durable())
     context_.jobs_to_plan.insert(*std::exchange(awaiting_job_id_, std::nullopt));
   is_unverified_ = is_unverified_ && !is_durable();

@@ -27,6 +27,8 @@ class RetainedManifest {
 
   /// Returns is_durable. If that is false, the job is planned when it has become true.
   bool await_durability(JobId job_id);
+  /// Calls `on_update` with is_durable at once, and whenever that may have changed.
+  void observe_durability(std::function<void(bool is_durable)> on_update);
   /// Makes the manifest unreadable until the catalog has once seen all the replicas that its policy requires.
   void require_verified_replicas();
   /// Called when the catalog reports a change of the retention.
@@ -40,6 +42,7 @@ class RetainedManifest {
   bool is_unverified_ = false;
   std::optional<JobId> awaiting_job_id_;
   ReadabilityCallback on_readability_changed_;
+  std::function<void(bool)> on_durability_update_;
 };
 
 }  // namespace lockstep::coordinator
