@@ -313,12 +313,14 @@ void BlockTable::refresh_block(BlockKey key, BlockEntry& block) {
   }
   if (block.retention_ids.empty()) unretained_keys_.insert(key);
   bool is_readable = false;
-  std::set<std::string_view> durable_domains;
+  std::vector<std::string_view> durable_domains;
+  durable_domains.reserve(block.replicas.size());
   for (const ReplicaEntry& replica : block.replicas) {
     if (!block.is_complete(replica)) continue;
     is_readable = true;
     if (!replica.is_durable) continue;
-    durable_domains.insert(context_.workers.find_worker(replica.worker_id)->address.failure_domain());
+    const std::string_view domain = context_.workers.find_worker(replica.worker_id)->address.failure_domain();
+    if (!contains_value(durable_domains, domain)) durable_domains.push_back(domain);
   }
   const bool was_readable = std::exchange(block.is_readable, is_readable);
   const uint32_t previous_domain_count = std::exchange(block.durable_domain_count, durable_domains.size());

@@ -14,12 +14,13 @@ constexpr uint32_t kRotationStep = 0x9e3779b9;
 void WorkerTable::connect_worker(const proto::WorkerAddress& address, std::vector<std::string> labels) {
   const WorkerId worker_id{address.worker_id()};
   disconnect_worker(worker_id);
-  workers_[worker_id] = {.address = address, .labels = std::move(labels)};
+  worker_index_[worker_id] = &(workers_[worker_id] = {.address = address, .labels = std::move(labels)});
   set_health(worker_id, health_states_[worker_id]);
 }
 
 void WorkerTable::disconnect_worker(WorkerId worker_id) {
   workers_.erase(worker_id);
+  worker_index_.erase(worker_id);
   disk_errors_.erase(worker_id);
   commands_.erase(worker_id);
   cached_rings_.clear();
@@ -56,7 +57,8 @@ bool WorkerTable::set_disk_status(WorkerId worker_id, const Status& status) {
 }
 
 const WorkerEntry* WorkerTable::find_worker(WorkerId worker_id) const {
-  return find_value(workers_, worker_id);
+  const auto entry = worker_index_.find(worker_id);
+  return entry == worker_index_.end() ? nullptr : entry->second;
 }
 
 void WorkerTable::set_draining(WorkerId worker_id, bool is_draining) {

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <set>
+#include <unordered_map>
 #include <utility>
 
 #include "lockstep/status.h"
@@ -48,6 +49,8 @@ class WorkerTable {
   const Ring& get_ring(const std::vector<std::string>& required_labels);
 
   std::map<WorkerId, WorkerEntry> workers_;
+  std::unordered_map<WorkerId, const WorkerEntry*>
+      worker_index_;  ///< Each change of a replica needs several.
   std::map<WorkerId, Status> disk_errors_;
   uint64_t inventory_count_ = 0;
   std::set<WorkerId> draining_worker_ids_;
