@@ -65,6 +65,7 @@ class WorkBalancer {
     double item_deviation_seconds = 0;
     double overhead_seconds = 0;
     double link_seconds = 0;
+    double link_memory = 0;  ///< Above 1, it slows the decay of `link_seconds` by that factor.
     double latest_item_seconds = 0;
     double minimum_item_seconds = 0;   ///< Limits how fast a slow node's estimate recovers.
     uint32_t missed_report_count = 0;  ///< In a row, as a follower.

@@ -80,6 +80,10 @@ class WorkQueue {
   /// Requires a get_received_round, whose items it removes.
   ItemBatch take_received_items();
 
+  /// Keeps a node attached until it has started `round`, if it owes more than
+  /// WorkOptions::pending_round_count covers. All nodes call it in the same round.
+  void postpone_detachment(uint32_t node_index, uint64_t round);
+
   /// Measures this node's speed, also from items whose terms it discards.
   void record_items(size_t item_count, Duration item_duration);
   /// Records a round's time outside its items and its waits for other nodes.

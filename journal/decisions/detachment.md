@@ -19,6 +19,14 @@ and the invariant is in `WorkQueue`, where a test can script it. Therefore:
 - Node 0 can be detached. The first attached node publishes the progress, and sends node 0 the final state for the summary. With 6 machines in network namespaces and 3 Mbit/s for node 0, 300 rounds took 7.0 and 7.7 s,
   like 6.5 and 10.1 s for other nodes on that loaded host. Its `solver_seconds` then end at its detachment.
 
+The first version let every follower pass the round in which it saves a checkpoint. Meanwhile the gang ran on and flooded its link with later results, so one round more took seconds, and the gang stopped for its votes for 1.7 s in one of three runs.
+Now only the node that stores the probe's state owes that much. The others owe their errors, for which the gang waits at its next checkpoint anyway.
+
+## A link that suffices for a follower
+
+When the gang is slow for other reasons, such a follower keeps up and reports a normal delay. It got work again after about four reports, and stalled the gang each time: three times in 90 rounds.
+Each such demotion now makes the delay decay four times as slowly. In the balancer's test, the node works in at most 4 of 100 reports.
+
 ## Not built
 
 **The return of a detached node.** It would need the object, its velocity and the pending sums from its neighbours, the probe's state, the balancer's state and the open ranges of the errors, all of one round, and an exchange that can attach a node again.

@@ -156,6 +156,20 @@ TEST(WorkBalancerTest, TakesAllWorkFromANodeWithASlowLinkUntilItRecovers) {
   EXPECT_EQ(balancer.get_roles()[14], NodeRole::kRelay);
 }
 
+TEST(WorkBalancerTest, RarelyTriesALinkAgainThatIsSlowOnlyWithWork) {
+  WorkBalancer balancer(make_torus_groups(), kNodeCount);
+  std::vector<SpeedReport> reports(kNodeCount, {1, 0, 1});
+  int working_report_count = 0;
+  for (int index = 0; index < 100; ++index) {
+    const bool works = adds_terms(balancer.get_roles()[14]);
+    working_report_count += works;
+    reports[14].link_seconds = works ? 1000 : 1;
+    balancer.apply_reports(reports);
+  }
+  EXPECT_GE(working_report_count, 2);
+  EXPECT_LE(working_report_count, 4);
+}
+
 TEST(WorkBalancerTest, DetachesOnlyAFollowerThatLagsAndIsDetachable) {
   WorkBalancer balancer(make_torus_groups(), kNodeCount, /*maximum_missed_report_count=*/3);
   std::vector<double> costs(kNodeCount, 1);
@@ -402,6 +416,15 @@ TEST_F(DetachmentTest, WaitsUntilTheFollowerHasPassedItsPendingRounds) {
     for (int round = 0; round < 10; ++round) ASSERT_EQ(run_relay_round(), NodeRole::kFollower);
     run_follower_round();
   }
+  EXPECT_EQ(run_relay_round(), NodeRole::kDetached);
+}
+
+TEST_F(DetachmentTest, WaitsForTheRoundUntilWhichItWasPostponed) {
+  create_queues({.maximum_missed_report_count = 2});
+  queues_[0].postpone_detachment(1, 2);
+  run_follower_round();
+  for (int round = 0; round < 10; ++round) ASSERT_EQ(run_relay_round(), NodeRole::kFollower);
+  run_follower_round();
   EXPECT_EQ(run_relay_round(), NodeRole::kDetached);
 }
 

@@ -8,12 +8,16 @@ from pathlib import Path
 
 from faults.image_trial import read_image
 from faults.namespace_cluster import NamespaceCluster, send_signal
-from faults.slow_link_trial import SCAN_ARGUMENTS
 from support.cluster import DEFAULT_TIMEOUT_SECONDS, LOCKSTEP, get_gang_stage, run_lockstep, wait_until
 
 # One worker is a spare.
 WORKER_COUNT = 6
-SOLVER_ARGUMENTS = ["--rounds", 900, "--probe-modes", 2, "--ranks", 10, "--minimum-ranks", 8]
+# Every frame of a scan this dense has four holders.
+SCAN_ARGUMENTS = ["--frames", 300, "--object-size", 112, "--probe-size", 64]
+SCAN_ARGUMENTS += ["--detector-height", 64, "--detector-width", 64]
+SOLVER_ARGUMENTS = ["--rounds", 200, "--probe-modes", 2]
+# It makes the rounds last for seconds on an idle host. More rounds would take minutes on a busy one.
+LINK_MEGABITS_PER_SECOND = 30
 
 
 def wait_for_new_checkpoint(cluster, job_id, attempt_number):
@@ -34,12 +38,14 @@ def run_trial(directory):
     scan_file, probe_file, result_file = (directory / name for name in ("scan.cxi", "probe.npy", "result.h5"))
     run_lockstep("simulate", *SCAN_ARGUMENTS, "--write-scan", scan_file, "--write-probe", probe_file)
     arguments = ["reconstruct", scan_file, "--probe", probe_file, *SOLVER_ARGUMENTS, "--output", result_file]
-    expected_report = cluster.run_json(*arguments)
+    expected_report = cluster.run_json(*arguments, "--ranks", 1)
     expected_image = read_image(result_file)
     result_file.unlink()
     assert expected_report["frame_counts"]["rejected"] > 0
 
-    command = [LOCKSTEP, *map(str, arguments), "--json"]
+    for worker in cluster.workers:
+        cluster.network.limit_bandwidth(worker, LINK_MEGABITS_PER_SECOND)
+    command = [LOCKSTEP, *map(str, arguments), "--ranks=10", "--minimum-ranks=8", "--json"]
     process = subprocess.Popen(command, stdout=subprocess.PIPE, env=cluster.environment)
     job_id = expected_report["job_id"] + 1
     wait_until(lambda: cluster.list_jobs()[-1]["job_id"] == job_id)

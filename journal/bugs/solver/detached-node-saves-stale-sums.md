@@ -22,7 +22,7 @@ The object differed in three of three runs. It was right with `--checkpoint-inte
 
 At first the gang waited only for the errors whose sums had started anyway, which kept the order. No test could force that sequence.
 
-Now the errors protect nothing. A follower announces each round that it starts, and is [detached](../../decisions/detachment.md) only after it has itself passed the round in which it saves its last checkpoint with data.
+Now the errors protect nothing. A follower announces each round that it starts, and is [detached](../../decisions/detachment.md) only after it has itself passed the round in which it copies its last part of a checkpoint.
 `save_remaining_checkpoints` checks that the copy is complete.
 
 ## Test

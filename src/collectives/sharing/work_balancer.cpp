@@ -29,8 +29,12 @@ constexpr double kSlowEstimateDecay = 0.98;
 constexpr double kMaximumForcedLoad = 1.6;
 /// A link counts as slow by what its delay exceeds this multiple of the median delay.
 constexpr double kNormalLinkDelayRatio = 4;
-/// The part of a link's delay that remains after a report without one.
-constexpr double kLinkDelayDecay = 0.7;
+/// The part of a link's delay that a report without one removes.
+constexpr double kLinkDelayDecay = 0.3;
+/// A link that carries a follower's messages may still be too slow for work. So each time that it makes its
+/// node a follower, the next trial comes this much later, unless the node has worked for about 13 reports.
+constexpr double kLinkMemoryGrowth = 4;
+constexpr double kLinkMemoryDecay = 0.9;
 /// The greatest fraction of the gang's speed that followers may withhold.
 constexpr double kMaximumFollowerCapacity = 0.1;
 
@@ -107,8 +111,10 @@ void WorkBalancer::update_estimates(std::span<const SpeedReport> reports) {
     if (is_missing) continue;
     const double overhead_seconds = std::isfinite(report.overhead_seconds) ? report.overhead_seconds : 0;
     item_seconds.push_back(report.item_seconds);
-    node.link_seconds = std::max<double>(std::isfinite(report.link_seconds) ? report.link_seconds : 0,
-                                         kLinkDelayDecay * node.link_seconds);
+    node.link_seconds =
+        std::max<double>(std::isfinite(report.link_seconds) ? report.link_seconds : 0,
+                         (1 - kLinkDelayDecay / std::max(node.link_memory, 1.0)) * node.link_seconds);
+    if (adds_terms(roles_[index])) node.link_memory *= kLinkMemoryDecay;
     if (node.item_seconds == 0) node.item_seconds = report.item_seconds;
     const double sustained_seconds =
         std::min<double>(report.item_seconds, std::exchange(node.latest_item_seconds, report.item_seconds));
@@ -153,6 +159,7 @@ std::vector<double> WorkBalancer::compute_slowness(double typical_seconds) const
 
 void WorkBalancer::select_roles(double typical_seconds) {
   std::vector<double> slowness = compute_slowness(typical_seconds);
+  const std::vector<NodeRole> old_roles = roles_;
   std::vector<std::pair<double, uint32_t>> slow_nodes;
   double total_capacity = 0;
   double withheld_capacity = 0;
@@ -182,6 +189,9 @@ void WorkBalancer::select_roles(double typical_seconds) {
     withheld_capacity -= nodes_[index].home_item_count / negated_slowness;
     if (withheld_capacity > kMaximumFollowerCapacity * total_capacity) break;
     roles_[index] = NodeRole::kFollower;
+    Node& node = nodes_[index];
+    if (adds_terms(old_roles[index]) && node.get_home_seconds() <= kFollowerExitSlowness * typical_seconds)
+      node.link_memory = std::max(kLinkMemoryGrowth * node.link_memory, 1.0);
   }
 }
 

@@ -111,7 +111,7 @@ std::vector<uint32_t> WorkQueue::start_round(uint64_t round, TimePoint now) {
 
   for (auto& [node_index, peer] : peers_) {
     if (!adds_terms(get_roles()[node_index])) continue;
-    peer.detachable_round = round + options_.pending_round_count;
+    peer.detachable_round = std::max(peer.detachable_round, round + options_.pending_round_count);
     if (detaches_nodes() && get_roles()[node_index_] == NodeRole::kFollower)
       messages_.push_back(make_message(node_index, MessageKind::kFollowerRound, round, {}, {}));
   }
@@ -271,6 +271,11 @@ ItemBatch WorkQueue::take_received_items() {
   auto received = received_items_.extract(get_received_round().value());
   std::ranges::sort(received.mapped());
   return {received.key(), std::move(received.mapped())};
+}
+
+void WorkQueue::postpone_detachment(uint32_t node_index, uint64_t round) {
+  if (const auto peer = peers_.find(node_index); peer != peers_.end())
+    peer->second.detachable_round = std::max(peer->second.detachable_round, round);
 }
 
 void WorkQueue::record_items(size_t item_count, Duration item_duration) {

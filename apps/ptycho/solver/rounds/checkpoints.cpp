@@ -3,6 +3,8 @@
 namespace lockstep::ptycho {
 namespace {
 
+/// The rounds that the sum of the errors overlaps, after those of the object's delay.
+constexpr uint32_t kErrorSumDelay = 2;
 /// In values of 32 bits. The array of a ReplicatedSnapshot is one tile wide.
 constexpr int64_t kSnapshotTileSide = 128;
 
@@ -115,7 +117,7 @@ Status CheckpointSaver::save_checkpoint() {
   const std::vector<std::optional<uint32_t>>& shares = state_->known_layout.node_shares;
   for (uint32_t node = 0; gang_->rank() == 0 && node < gang_->communicator().node_count(); ++node) {
     if (const std::optional<uint32_t> share = shares.empty() ? node : shares[node])
-      header_.speeds.push_back({*share, reconstruction_->get_expected_speed(node)});
+      header_.speeds.push_back({*share, reconstruction_->get_queue().get_expected_speed(node)});
   }
   const std::string shared_state = encode_checkpoint_header(header_);
   CheckpointState checkpoint{.shared_state = to_bytes(shared_state),
@@ -127,8 +129,11 @@ Status CheckpointSaver::save_checkpoint() {
 }
 
 Status CheckpointSaver::save_remaining_checkpoints() {
-  // WorkOptions::pending_round_count lets a node finish its copy before it is detached.
-  LOCKSTEP_CHECK(!save_round_ || !stores_state_ || reconstruction_->get_round() >= *save_round_);
+  // A node is detached only after it has copied all that it stores.
+  const uint32_t completed_count = reconstruction_->get_round();
+  LOCKSTEP_CHECK(!save_round_ || completed_count >= *save_round_ ||
+                 (!stores_replicated_ &&
+                  (!stores_state_ || completed_count >= checkpoint_round_ + state_->rule.object_delay)));
   if (save_round_) LOCKSTEP_RETURN_IF_ERROR(save_checkpoint());
   const uint64_t interval = state_->parameters.checkpoint_interval;
   if (interval == 0) return {};
@@ -145,14 +150,15 @@ Status CheckpointSaver::advance_checkpoints() {
   if (save_round_ == round) {
     const TimePoint start_time = Clock::now();
     LOCKSTEP_RETURN_IF_ERROR(save_checkpoint());
-    reconstruction_->record_blocked_time(Clock::now() - start_time);
+    reconstruction_->get_queue().record_blocked_time(Clock::now() - start_time);
   }
   const uint32_t interval = state_->parameters.checkpoint_interval;
   const UpdateRule& rule = state_->rule;
   if (interval == 0 || round % interval != 0 || round == checkpoint_round_ || round == rule.round_count)
     return {};
   checkpoint_round_ = round;
-  save_round_ = round + std::min({rule.get_checkpoint_delay(), interval, rule.round_count - round});
+  save_round_ = round + std::min({std::max(rule.object_delay + kErrorSumDelay, rule.probe_delay), interval,
+                                  rule.round_count - round});
   reconstruction_->start_error_sum();
   copy_state();
   return {};
@@ -166,7 +172,9 @@ void CheckpointSaver::copy_state() {
   const std::span<const NodeRole> roles = reconstruction_->get_roles();
   const uint32_t node_index = gang_->communicator().node_index();
   stores_state_ = adds_terms(roles[node_index]);
-  stores_replicated_ = std::ranges::min_element(roles) - roles.begin() == node_index;
+  const auto first_relay = static_cast<uint32_t>(std::ranges::min_element(roles) - roles.begin());
+  stores_replicated_ = first_relay == node_index;
+  reconstruction_->get_queue().postpone_detachment(first_relay, *save_round_);
   if (stores_replicated_)
     std::ranges::copy(state_->replicated_buffer.bytes(), replicated_.replicated_state.begin());
 }

@@ -48,8 +48,6 @@ class Reconstruction {
   Status wait_for_error_sums(uint32_t end_round);
   Status wait_for_preview_sum(uint32_t round);
 
-  /// See WorkQueue::record_blocked_time.
-  void record_blocked_time(Duration duration) { run_->sums.get_queue().record_blocked_time(duration); }
   /// Sums the errors before the current round in the background.
   void start_error_sum() { run_->errors->end_range(round_, run_->sums.get_roles()); }
   /// Sums `values` for node 0 in the background.
@@ -63,9 +61,7 @@ class Reconstruction {
   /// This node's part of the current round's object in a checkpoint.
   std::vector<Rectangle> list_stored_patches() const { return run_->sums.list_stored_patches(); }
   std::span<const NodeRole> get_roles() const { return run_->sums.get_queue().get_roles(); }
-  SpeedReport get_expected_speed(uint32_t node_index) const {
-    return run_->sums.get_queue().get_expected_speed(node_index);
-  }
+  WorkQueue& get_queue() { return run_->sums.get_queue(); }
   /// The object with which the current round started. It is the state's own only outside run_on_team.
   std::span<float> get_object() const { return views_.get_views()[views_.get_view_index(round_)].object; }
   /// The number of completed rounds.

@@ -22,7 +22,8 @@ WorkQueue make_work_queue(const Communicator& communicator, const NodeState& sta
             interval == 0
                 ? UINT32_MAX
                 : kMaximumPendingCheckpointCount * std::min(interval, kMaximumLaggingRoundCount) - 2,
-        .pending_round_count = state.rule.get_checkpoint_delay(),
+        // By then it has sent its errors, and copied its pending sums for a checkpoint.
+        .pending_round_count = state.rule.object_delay + 1,
         .joining_nodes = state.known_layout.joining_nodes};
     WorkQueue queue(frames.groups, communicator.node_count(), communicator.node_index(), frames.item_ids,
                     options);

@@ -54,10 +54,6 @@ struct UpdateRule {
            !shifts_probe(round);
   }
 
-  /// Returns the rounds after which all sums that a checkpoint needs have been applied. The sum of the errors
-  /// overlaps two rounds, after those of the object's delay.
-  uint32_t get_checkpoint_delay() const { return std::max(object_delay + 2, probe_delay); }
-
   // A sum occupies a slot of a ring from its round until it is applied.
   size_t get_object_slot_count() const { return object_delay + 1; }
   size_t get_object_slot(uint32_t round) const { return round % get_object_slot_count(); }
