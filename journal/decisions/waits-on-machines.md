@@ -14,3 +14,7 @@ because two scans differ by more than the expected gains.
 ## Third question
 
 **How much do detours and the cheaper merge gain, each by itself, and how many questions does a healthy link cause?** The same machines also time three modes, a killed rank and a stopped machine.
+
+## Fourth question
+
+With a timeout of 20 ms, delayed acknowledgements caused so many questions that detours cost 5%. **Do they cost nothing with 50 ms, and what do they gain?** Three modes have the most stalls. A killed rank and a stopped machine are timed again.

@@ -82,13 +82,38 @@ class TermWriter {
 
   /// Prefetches for `next_row`, which is within the frame.
   [[gnu::flatten, gnu::noinline]] void write_row(size_t row, size_t next_row, RowResiduals residuals) const {
-    if (operands_.probe_sums != nullptr) {
-      for (size_t mode = 0; mode < plan_.mode_count; ++mode) add_probe_terms(mode, row, next_row, residuals);
-    }
-    if (operands_.object_terms.data == nullptr && operands_.object_sums.data == nullptr) return;
-    if (plan_.mode_count == 1)
-      return write_object_terms(row, next_row, residuals, std::integral_constant<size_t, 1>());
-    write_object_terms(row, next_row, residuals, plan_.mode_count);
+    if (operands_.probe_sums != nullptr) write_probe_row(row, next_row, residuals);
+    const auto write_object_row = [&](auto mode_count) {
+      if (operands_.object_terms.data != nullptr) {
+        store_object_terms(row, next_row, residuals, mode_count);
+      } else if (operands_.object_sums.data != nullptr) {
+        add_object_terms(row, next_row, residuals, mode_count);
+      }
+    };
+    plan_.mode_count == 1 ? write_object_row(std::integral_constant<size_t, 1>())
+                          : write_object_row(plan_.mode_count);
+  }
+
+  /// The part of write_row for `probe_sums`.
+  [[gnu::flatten, gnu::noinline]] void write_probe_row(size_t row, size_t next_row,
+                                                       RowResiduals residuals) const {
+    for (size_t mode = 0; mode < plan_.mode_count; ++mode) add_probe_terms(mode, row, next_row, residuals);
+  }
+
+  /// The part of write_row for `object_sums`.
+  void add_object_terms(size_t row, size_t next_row, RowResiduals residuals, auto mode_count) const {
+    const FloatVector limit = broadcast_value(operands_.object_quantization.limit);
+    const PlanarView<int32_t> sums = operands_.object_sums;
+    // An unaligned row has one more cache line than blocks.
+    const BeamRow next_beam = get_beam_row(next_row);
+    for (size_t block = next_beam.first_block;
+         block < next_beam.end_block + (next_beam.first_block < next_beam.end_block); ++block)
+      prefetch_pixel(sums, next_row, block * kBlockSize);
+    visit_object_terms(row, next_row, residuals, mode_count,
+                       [&](RowVector vector, const ComplexVector& terms) {
+                         vector.add_terms(round_clamped(terms.real, limit), sums.get_real_row(row));
+                         vector.add_terms(round_clamped(terms.imaginary, limit), sums.get_imaginary_row(row));
+                       });
   }
 
  private:
@@ -100,6 +125,7 @@ class TermWriter {
   /// Returns the blocks outside which the object's terms round to 0. It does not read the probe.
   BlockRange select_blocks(size_t row, RowResiduals residuals, auto mode_count) const {
     const BeamRow beam = get_beam_row(row);
+    if (beam.end_block - beam.first_block == plan_.horizontal.block_count) return beam;
     FloatVector real_sums[kBlockSize / kLaneCount] = {};
     FloatVector imaginary_sums[kBlockSize / kLaneCount] = {};
     const auto add_powers = [&](size_t first_block, size_t end_block) {
@@ -126,8 +152,10 @@ class TermWriter {
   }
 
   /// Calls `visit(RowVector, terms)` with the sums of conj(probe) * residual over the modes.
-  void visit_object_terms(size_t row, size_t next_row, BlockRange blocks, RowResiduals residuals,
-                          auto mode_count, auto visit) const {
+  void visit_object_terms(size_t row, size_t next_row, RowResiduals residuals, auto mode_count,
+                          auto visit) const {
+    const BlockRange blocks = select_blocks(row, residuals, mode_count);
+    if (operands_.term_rows != nullptr) operands_.term_rows[row] = blocks;
     const ComplexBlock* const probe = operands_.probe + get_probe_row_index(plan_, 0, row);
     const ComplexBlock* const next_probe = operands_.probe + get_probe_row_index(plan_, 0, next_row);
     const size_t mode_stride = get_probe_row_index(plan_, 1, 0);
@@ -146,30 +174,16 @@ class TermWriter {
     });
   }
 
-  void write_object_terms(size_t row, size_t next_row, RowResiduals residuals, auto mode_count) const {
-    const BlockRange blocks = select_blocks(row, residuals, mode_count);
-    if (operands_.term_rows != nullptr) operands_.term_rows[row] = blocks;
+  void store_object_terms(size_t row, size_t next_row, RowResiduals residuals, auto mode_count) const {
+    const PlanarView<float> output = operands_.object_terms;
     const BeamRow next_beam = get_beam_row(next_row);
-    if (const PlanarView<float> output = operands_.object_terms; output.data != nullptr) {
-      for (size_t block = next_beam.first_block; block < next_beam.end_block; ++block)
-        prefetch_pixel(output, next_row, block * kBlockSize);
-      const auto store_terms = [&](RowVector vector, const ComplexVector& terms) {
-        const size_t column = vector.block * kBlockSize + vector.first_lane;
-        store_vector(terms.real, output.get_real_row(row) + column);
-        store_vector(terms.imaginary, output.get_imaginary_row(row) + column);
-      };
-      return visit_object_terms(row, next_row, blocks, residuals, mode_count, store_terms);
-    }
-    const FloatVector limit = broadcast_value(operands_.object_quantization.limit);
-    const PlanarView<int32_t> sums = operands_.object_sums;
-    // An unaligned row has one more cache line than blocks.
-    for (size_t block = next_beam.first_block;
-         block < next_beam.end_block + (next_beam.first_block < next_beam.end_block); ++block)
-      prefetch_pixel(sums, next_row, block * kBlockSize);
-    visit_object_terms(row, next_row, blocks, residuals, mode_count,
+    for (size_t block = next_beam.first_block; block < next_beam.end_block; ++block)
+      prefetch_pixel(output, next_row, block * kBlockSize);
+    visit_object_terms(row, next_row, residuals, mode_count,
                        [&](RowVector vector, const ComplexVector& terms) {
-                         vector.add_terms(round_clamped(terms.real, limit), sums.get_real_row(row));
-                         vector.add_terms(round_clamped(terms.imaginary, limit), sums.get_imaginary_row(row));
+                         const size_t column = vector.block * kBlockSize + vector.first_lane;
+                         store_vector(terms.real, output.get_real_row(row) + column);
+                         store_vector(terms.imaginary, output.get_imaginary_row(row) + column);
                        });
   }
 

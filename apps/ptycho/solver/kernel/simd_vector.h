@@ -166,6 +166,13 @@ void keep_in_registers(Values*&... pointers) {
   ([](auto*& pointer) { asm volatile("" : "+r"(pointer)); }(pointers), ...);
 }
 
+/// Makes g++ address with each pointer plus constants, instead of with its origin plus an index. Unlike
+/// keep_in_registers, equal calls are merged.
+template <typename... Values>
+void hide_origin(Values*&... pointers) {
+  ([](auto*& pointer) { asm("" : "+r"(pointer)); }(pointers), ...);
+}
+
 /// A block has two cache lines. Prefetches the share of them that belongs to the vector at `first_lane`.
 /// g++ deletes a call of a function that only prefetches, unless it is inlined first.
 template <typename Value>

@@ -67,30 +67,67 @@ template <Direction kDirection, size_t kRadix>
       [&](size_t block, size_t lane) { return load_lanes(input[block], lane); }, output);
 }
 
-/// The forward horizontal pass over row `row` of the product of `object` and one mode of the probe.
+/// The forward horizontal pass over the rows of `slab` in the product of `object` and one mode of the probe.
 template <size_t kRadix>
-[[gnu::flatten, gnu::noinline]] void run_exit_wave_pass(const SimdPlan& plan, PlanarView<const float> object,
-                                                        const ComplexBlock* mode, size_t row,
-                                                        ComplexBlock* output) {
-  const size_t next_row = get_next_row(plan, row);
-  const float* real = object.get_real_row(row);
-  const float* imaginary = object.get_imaginary_row(row);
-  const ComplexBlock* probe = mode + row * kRadix;
-  // An unaligned row has one more cache line than blocks.
-  const float* next_real = object.get_real_row(next_row) + kBlockSize - 1;
-  __builtin_prefetch(object.get_real_row(next_row));
-  __builtin_prefetch(object.get_imaginary_row(next_row));
-  const ComplexBlock* next_probe = mode + next_row * kRadix;
-  keep_in_registers(real, imaginary, probe, next_real, next_probe);
-  const auto load_product = [&](size_t block, size_t lane) {
-    prefetch_parts(next_real + block * kBlockSize, object.stride, lane);
-    prefetch_block(next_probe + block, lane);
-    const size_t column = block * kBlockSize + lane;
-    return ComplexVector{load_vector<FloatVector>(real + column),
-                         load_vector<FloatVector>(imaginary + column)} *
-           load_lanes(probe[block], lane);
-  };
-  transform_row<kForward, kRadix>(plan.horizontal.steps->twiddles, load_product, output);
+[[gnu::flatten, gnu::noinline]] void run_exit_wave_pass(const SimdPlan& shared_plan,
+                                                        PlanarView<const float> object,
+                                                        const ComplexBlock* mode, size_t slab) {
+  const SimdPlan plan = shared_plan;  // The stores cannot alias it, so it stays in registers.
+  const ComplexBlock* const twiddles = plan.horizontal.steps->twiddles;
+  ComplexBlock* output = get_rows(plan, 0);
+  for (size_t row = slab; row < plan.vertical.size; row += kBlockSize, output += kRowStride) {
+    const size_t next_row = get_next_row(plan, row);
+    const float* real = object.get_real_row(row);
+    const float* imaginary = object.get_imaginary_row(row);
+    const ComplexBlock* probe = mode + row * kRadix;
+    const float* next_real = object.get_real_row(next_row);
+    const float* next_imaginary = object.get_imaginary_row(next_row);
+    const ComplexBlock* next_probe = mode + next_row * kRadix;
+    // An unaligned row has one more cache line than blocks.
+    __builtin_prefetch(next_real + kRadix * kBlockSize - 1);
+    __builtin_prefetch(next_imaginary + kRadix * kBlockSize - 1);
+    const auto load_product = [&](size_t block, size_t lane) {
+      // Each vector of a block prefetches its share of the block's cache lines.
+      const float* next_object = lane == 0 ? next_real : next_imaginary;
+      const float* next_parts = next_probe->real + lane / kLaneCount * kBlockSize;
+      const float* parts = probe->real + lane;
+      const float* object_real = real + lane;
+      const float* object_imaginary = imaginary + lane;
+      hide_origin(next_object, next_parts, parts, object_real, object_imaginary);
+      __builtin_prefetch(next_object + block * kBlockSize);
+      __builtin_prefetch(next_parts + 2 * block * kBlockSize);
+      if constexpr (kLaneCount == kBlockSize) {
+        __builtin_prefetch(next_imaginary + block * kBlockSize);
+        __builtin_prefetch(next_parts + (2 * block + 1) * kBlockSize);
+      }
+      return ComplexVector{load_vector<FloatVector>(object_real + block * kBlockSize),
+                           load_vector<FloatVector>(object_imaginary + block * kBlockSize)} *
+             ComplexVector{load_vector<FloatVector>(parts + 2 * block * kBlockSize),
+                           load_vector<FloatVector>(parts + (2 * block + 1) * kBlockSize)};
+    };
+    transform_row<kForward, kRadix>(twiddles, load_product, output);
+  }
+}
+
+/// The backward horizontal pass over the rows of `slab` for one mode, and their terms for the sums. At a side
+/// of 128, a call for each row would add a tenth of these instructions.
+template <size_t kRadix>
+[[gnu::flatten, gnu::noinline]] void run_term_pass(const SimdPlan& shared_plan,
+                                                   const FrameOperands& shared_operands,
+                                                   const TermWriter& probe_writer, size_t slab) {
+  const ComplexBlock* const twiddles = shared_plan.horizontal.steps->twiddles;
+  const SimdPlan plan{shared_plan.vertical, {kRadix * kBlockSize, kRadix}, 1, shared_plan.scratch};
+  const FrameOperands operands = shared_operands;
+  const TermWriter writer(plan, operands);
+  ComplexBlock* blocks = get_rows(plan, 0);
+  for (size_t row = slab; row < plan.vertical.size; row += kBlockSize, blocks += kRowStride) {
+    transform_row<kBackward, kRadix>(
+        twiddles, [&](size_t block, size_t lane) { return load_lanes(blocks[block], lane); }, blocks);
+    if (operands.probe_sums != nullptr)
+      probe_writer.write_probe_row(row, get_next_row(plan, row), {blocks, 1, 0});
+    writer.add_object_terms(row, get_next_row(plan, row), {blocks, 1, 0},
+                            std::integral_constant<size_t, 1>());
+  }
 }
 
 /// Transforms `rows` into slab `slab_index` of `wave`, or the reverse.
@@ -115,7 +152,7 @@ template <Direction kDirection, size_t kRadix>
 }
 
 template <Direction kDirection>
-void transform_slab(const SimdPlan& plan, ComplexBlock* rows, size_t mode, size_t slab) {
+[[gnu::flatten]] void transform_slab(const SimdPlan& plan, ComplexBlock* rows, size_t mode, size_t slab) {
   dispatch_radix<kTiledRadices>(plan.vertical.block_count, [&](auto radix) {
     run_vertical_pass<kDirection, decltype(radix)::value>(plan, rows, get_wave(plan, mode), slab);
   });
@@ -128,20 +165,6 @@ void visit_slab_rows(const SimdPlan& plan, size_t slab, Visitor visit) {
     for (size_t index = 0; index < plan.vertical.block_count; ++index)
       visit(radix, slab + index * kBlockSize, get_rows(plan, 0) + index * kRowStride);
   });
-}
-
-/// Sweep 1. `process_row(radix, mode, row, blocks)` runs the horizontal pass of a row into `blocks`. All
-/// modes process a slab while the object's rows are in the cache.
-template <typename ProcessRow>
-void sweep_forward(const SimdPlan& plan, size_t mode_count, ProcessRow process_row) {
-  for (size_t slab = 0; slab < kBlockSize; ++slab) {
-    for (size_t mode = 0; mode < mode_count; ++mode) {
-      visit_slab_rows(plan, slab, [&](auto radix, size_t row, ComplexBlock* blocks) {
-        process_row(radix, mode, row, blocks);
-      });
-      transform_slab<kForward>(plan, get_rows(plan, 0), mode, slab);
-    }
-  }
 }
 
 /// Sweep 3. `process_row(radix, row, blocks)` runs the horizontal passes of a row of all modes, which are
@@ -207,11 +230,18 @@ void project_tile(const SimdPlan& plan, size_t tile, const Pixel* pixels, Modulu
     transform_tile_backward(spectra + mode * kBlockSize, get_wave(plan, mode) + tile);
 }
 
-inline FrameFit project_frame(const SimdPlan& plan, const FrameOperands& operands, float amplitude_scale) {
-  sweep_forward(plan, plan.mode_count, [&](auto radix, size_t mode, size_t row, ComplexBlock* blocks) {
-    run_exit_wave_pass<decltype(radix)::value>(
-        plan, operands.object, operands.probe + get_probe_row_index(plan, mode, 0), row, blocks);
-  });
+[[gnu::flatten]] inline FrameFit project_frame(const SimdPlan& plan, const FrameOperands& operands,
+                                               float amplitude_scale) {
+  // All modes process a slab while the object's rows are in the cache.
+  for (size_t slab = 0; slab < kBlockSize; ++slab) {
+    for (size_t mode = 0; mode < plan.mode_count; ++mode) {
+      dispatch_radix<kTiledRadices>(plan.horizontal.block_count, [&](auto radix) {
+        run_exit_wave_pass<decltype(radix)::value>(plan, operands.object,
+                                                   operands.probe + get_probe_row_index(plan, mode, 0), slab);
+      });
+      transform_slab<kForward>(plan, get_rows(plan, 0), mode, slab);
+    }
+  }
   ModulusProjection projection(plan.vertical.size * plan.horizontal.size, operands.object_quantization.scale,
                                amplitude_scale);
   dispatch_pixels(operands, [&](const auto* pixels) {
@@ -221,8 +251,17 @@ inline FrameFit project_frame(const SimdPlan& plan, const FrameOperands& operand
   return projection.get_fit();
 }
 
-inline void write_terms(const SimdPlan& plan, const FrameOperands& operands) {
+[[gnu::flatten]] inline void write_terms(const SimdPlan& plan, const FrameOperands& operands) {
   const TermWriter writer(plan, operands);
+  if (plan.mode_count == 1 && operands.object_sums.data != nullptr && operands.object_terms.data == nullptr) {
+    for (size_t slab = 0; slab < kBlockSize; ++slab) {
+      transform_slab<kBackward>(plan, get_rows(plan, 0), 0, slab);
+      dispatch_radix<kTiledRadices>(plan.horizontal.block_count, [&](auto radix) {
+        run_term_pass<decltype(radix)::value>(plan, operands, writer, slab);
+      });
+    }
+    return;
+  }
   sweep_backward(plan, plan.mode_count, [&](auto radix, size_t row, ComplexBlock* blocks) {
     for (size_t mode = 0; mode < plan.mode_count; ++mode) {
       ComplexBlock* mode_blocks = blocks + mode * kRowsStride;
@@ -234,9 +273,12 @@ inline void write_terms(const SimdPlan& plan, const FrameOperands& operands) {
 
 inline void compute_spectrum(const SimdPlan& plan, const ComplexBlock* mode, ComplexBlock* spectrum) {
   ComplexBlock* wave = get_wave(plan, 0);
-  sweep_forward(plan, 1, [&](auto radix, size_t, size_t row, ComplexBlock* blocks) {
-    run_horizontal_pass<kForward, decltype(radix)::value>(plan, mode + row * radix, blocks);
-  });
+  for (size_t slab = 0; slab < kBlockSize; ++slab) {
+    visit_slab_rows(plan, slab, [&](auto radix, size_t row, ComplexBlock* blocks) {
+      run_horizontal_pass<kForward, decltype(radix)::value>(plan, mode + row * radix, blocks);
+    });
+    transform_slab<kForward>(plan, get_rows(plan, 0), 0, slab);
+  }
   for (size_t tile = 0; tile < get_tile_count(plan); ++tile)
     transform_tile_forward(wave + tile, spectrum + tile * kBlockSize);
 }
