@@ -30,3 +30,12 @@
    The profile had no symbols, because the archive strips the programs.
 3. No gang was aborted in nine scans, although the worst machine of a scan lost 45% to 59% of its time. That is too few scans to change the default.
 4. The killed rank was fenced after 32 ms and the paused worker after 1.14 s. The retry then spent 1.2 s on input and set-up.
+
+## Second questions
+
+The solver now [loads during the scan](warm-start.md), resumes from memory and has a live schedule, and a silent machine is fenced after 1 s. The goals for all of these are defined on 100 machines,
+because they depend on round trips, on machines that their hosts starve, and on partitions between real kernels.
+
+1. What is the ratio to 9bbc7da on one cluster, and how long are the steps before the first round and after the last?
+2. What does each fault add, beside 9bbc7da? Does the early fence abort a gang without a fault?
+3. Do `long` and `wide` work at their full size, and what limits them?
