@@ -240,7 +240,9 @@ void Membership::record_sign_of_life(WorkerId worker_id) {
 
 Duration Membership::get_unexplained_silence(WorkerId worker_id) const {
   const Worker& worker = workers_.at(worker_id);
-  return may_be_slow(worker) ? Duration{} : clock_.get_active_time() - worker.sign_of_life_time;
+  // After a pause of this leader, the evidence is old, and the worker's newer messages may be unread.
+  const bool is_explained = may_be_slow(worker) || clock_.has_paused_within(options_.timeouts.fence_timeout);
+  return is_explained ? Duration{} : clock_.get_active_time() - worker.sign_of_life_time;
 }
 
 bool Membership::is_overdue(WorkerId worker_id) const {
