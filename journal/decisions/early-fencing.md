@@ -54,7 +54,7 @@ and its peers alike, and nine scans say little about a rule that is wrong by des
 At first only a sign of life was answered, and the leader waited 150 ms for one. Seed 87 of the simulator then fenced a worker that paused for 0.5 s while its queue jumped by 0.7 s. That had two causes. The simulated queue
 delivered its bulk data to nobody; it now goes to two workers, like replicas. And their answers can be late too, so the leader now waits for every worker that is not silent itself, which also removed that timer.
 
-The query costs two messages for each worker, and only when a peer has missed a node and its beacons have stopped. Data to a client is not seen. Neither is the process of a worker in another network namespace of the same host.
+The query costs two messages for each worker, and only when a peer has missed a node and its beacons have stopped. Data to a client is not seen. After a pause of the leader all evidence is discarded: the simulator fenced a worker for a cut that had ended 10 s earlier.
 
 Seconds from the fault to the next allocation:
 

@@ -7,6 +7,7 @@
 #include <netdb.h>
 
 #include <charconv>
+#include <fstream>
 #include <memory>
 
 #include "common/file_descriptor.h"
@@ -96,15 +97,15 @@ std::string find_source_interface(const std::string& host) {
 }
 
 uint32_t count_received_bytes() {
-  ifaddrs* first_entry = nullptr;
-  if (::getifaddrs(&first_entry) != 0) return 0;
-  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(first_entry, ::freeifaddrs);
-  uint32_t size_bytes = 0;
-  for (const ifaddrs* entry = first_entry; entry != nullptr; entry = entry->ifa_next) {
-    if (entry->ifa_data != nullptr && (entry->ifa_flags & IFF_LOOPBACK) == 0)
-      size_bytes += static_cast<const rtnl_link_stats*>(entry->ifa_data)->rx_bytes;
+  // proc_net(5) has the format. Unlike getifaddrs, this does not wait for the kernel's routing lock.
+  std::ifstream table("/proc/net/dev");
+  uint32_t total_bytes = 0;
+  for (std::string line; std::getline(table, line);) {
+    const size_t colon_index = line.find(':');
+    if (colon_index != std::string::npos && !line.substr(0, colon_index).ends_with(" lo"))
+      total_bytes += static_cast<uint32_t>(std::strtoull(line.c_str() + colon_index + 1, nullptr, 10));
   }
-  return size_bytes;
+  return total_bytes;
 }
 
 }  // namespace lockstep

@@ -24,6 +24,7 @@ Result<Endpoint> parse_endpoint(std::string_view text);
 Result<std::string> get_interface_address(const std::string& interface_name);
 
 /// Returns this machine's IP addresses, except those of loopback interfaces and link-local IPv6 addresses.
+/// It can block for seconds while any process creates or deletes network interfaces.
 std::vector<std::string> list_interface_addresses();
 
 /// Returns the interface with the IPv4 address from which this machine reaches `host`, or an empty string. It

@@ -92,6 +92,13 @@ std::vector<pid_t> list_visible_processes() {
   return pids;
 }
 
+bool has_other_network_namespace(pid_t pid) {
+  std::error_code error;
+  const bool is_same =
+      std::filesystem::equivalent(fmt::format("/proc/{}/ns/net", pid), "/proc/self/ns/net", error);
+  return !error && !is_same;
+}
+
 std::string read_wait_channel(pid_t pid) {
   const std::string name = read_proc_file(pid, "wchan");
   return name == "0" ? std::string() : name;

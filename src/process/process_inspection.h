@@ -26,6 +26,9 @@ struct ThreadUsage {
 
 std::optional<ThreadUsage> read_main_thread_usage(pid_t pid);
 
+/// Whether `pid` exists, and has another network namespace than this process.
+bool has_other_network_namespace(pid_t pid);
+
 /// Returns the kernel function in which the main thread sleeps, or an empty string.
 std::string read_wait_channel(pid_t pid);
 

@@ -1,29 +1,12 @@
 #include "runtime/rank_profiler.h"
 
-#include <charconv>
 #include <cmath>
 #include <ctime>
 
-#include "common/file.h"
 #include "common/profile.h"
+#include "common/run_queue_time.h"
 
 namespace lockstep {
-namespace {
-
-constexpr size_t kMaximumStatisticsSizeBytes = 256;
-
-/// The second field of schedstat (the kernel's Documentation/scheduler/sched-stats.rst), or 0 without that
-/// file.
-double read_run_queue_seconds() {
-  // A file stream would fault in its locale's code in every rank, before the rank's first instruction.
-  const Result<std::string> text = read_file("/proc/thread-self/schedstat", kMaximumStatisticsSizeBytes);
-  if (!text.ok()) return 0;
-  uint64_t run_queue_nanoseconds = 0;
-  std::from_chars(text->data() + (text->find(' ') + 1), text->data() + text->size(), run_queue_nanoseconds);
-  return 1e-9 * static_cast<double>(run_queue_nanoseconds);
-}
-
-}  // namespace
 
 void RankProfiler::end_phase(std::string_view name) {
   if (name.empty()) return;
@@ -61,7 +44,7 @@ proto::TimeUsage RankProfiler::measure_usage() const {
   usage.set_communication_seconds(to_seconds(collectives.working));
   usage.set_polling_seconds(to_seconds(collectives.polling));
   usage.set_storage_seconds(to_seconds(channel_.get_storage_wait()));
-  usage.set_run_queue_seconds(read_run_queue_seconds());
+  usage.set_run_queue_seconds(to_seconds(read_run_queue_time()));
   usage.set_work_amount(work_amount_);
   return usage;
 }

@@ -8,7 +8,10 @@ constexpr Duration kTestDuration = 4 * kHeartbeatInterval;
 }  // namespace
 
 void HealthReporter::handle_tick(TimePoint now) {
-  const auto pause_seconds = static_cast<float>(to_seconds(clock_.advance_to(now)));
+  // A busy host delays its workers at random, which says nothing about any one of them.
+  const Duration previous_run_queue_time = std::exchange(run_queue_time_, host_.get_run_queue_time());
+  const auto pause_seconds =
+      static_cast<float>(to_seconds(clock_.advance_to(now) - (run_queue_time_ - previous_run_queue_time)));
   if (pause_seconds > measurements_.machine().pause_seconds())
     measurements_.mutable_machine()->set_pause_seconds(pause_seconds);
   send_probes(monitor_.handle_tick(now));

@@ -34,6 +34,7 @@ class HealthReporter {
   LinkMonitor& monitor_;
   proto::WorkerAddress own_address_;
   ActiveClock clock_;
+  Duration run_queue_time_{};  ///< At the previous tick.
   LossMeter loss_meter_;
   proto::TestWorker test_;  ///< Empty once its end has been reported.
   TimePoint test_end_time_;

@@ -23,6 +23,8 @@ class WorkerHost {
                                        const proto::Datagram& datagram) = 0;
   /// Returns the bytes that this machine has received from other machines, modulo 2^32.
   virtual uint32_t count_received_bytes() = 0;
+  /// Returns for how long the worker's control thread has waited for a CPU since its start.
+  virtual Duration get_run_queue_time() { return {}; }
   /// Returns the targets from whose machines any process of this one has received data within
   /// kSignOfLifeDuration, and those on this machine that are not stopped.
   virtual std::set<WorkerId> find_signs_of_life(const proto::SilenceQuery& /*query*/) { return {}; }

@@ -246,7 +246,8 @@ class GangDriver final : public GangHost {
 
   void report_launch(Duration poll_interval = kFirstReadinessInterval) {
     if (!machine_.is_active()) return;
-    if (!std::ranges::all_of(ranks_, [](RankSession& rank) { return rank.process().is_ready(); })) {
+    if (!std::ranges::all_of(ranks_, [](RankSession& rank) { return rank.process().is_ready(); }) ||
+        (library_connections_ && !library_connections_->poll_local_addresses())) {
       return readiness_timer_.start(
           poll_interval, [=, this] { report_launch(std::min(2 * poll_interval, kLastReadinessInterval)); });
     }

@@ -1,6 +1,7 @@
 #include "worker/server/library_connections.h"
 
 #include <set>
+#include <thread>
 
 #include "common/log.h"
 #include "net/endpoint.h"
@@ -11,11 +12,23 @@ namespace lockstep {
 
 LibraryConnections::LibraryConnections(EventLoop& loop, GangMachine& machine,
                                        std::function<std::vector<pid_t>()> list_rank_pids)
-    : loop_(loop),
-      machine_(machine),
-      list_rank_pids_(std::move(list_rank_pids)),
-      local_addresses_(list_interface_addresses()) {
-  for (const std::string& address : local_addresses_) machine.add_local_address(address);
+    : loop_(loop), machine_(machine), list_rank_pids_(std::move(list_rank_pids)) {
+  const auto task =
+      std::make_shared<std::packaged_task<std::vector<std::string>()>>(list_interface_addresses);
+  address_listing_ = task->get_future();
+  try {
+    std::thread([task] { (*task)(); }).detach();
+  } catch (const std::system_error&) {
+    (*task)();  // The worker has reached its limit of threads.
+  }
+}
+
+bool LibraryConnections::poll_local_addresses() {
+  if (!address_listing_.valid()) return true;
+  if (address_listing_.wait_for(Duration{}) != std::future_status::ready) return false;
+  local_addresses_ = address_listing_.get();
+  for (const std::string& address : local_addresses_) machine_.add_local_address(address);
+  return true;
 }
 
 bool LibraryConnections::probe_path(const std::string& address, uint32_t node_index, Duration timeout) {

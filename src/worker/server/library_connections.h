@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <functional>
+#include <future>
 
 #include "health/driver/connection_progress.h"
 #include "net/tcp.h"
@@ -15,10 +16,13 @@ class GangMachine;
 /// machines of its gang. The worker has no descriptors of them, so it asks the kernel for all sockets.
 class LibraryConnections {
  public:
-  /// Passes this machine's addresses to `machine`. `list_rank_pids` returns the local ranks that run.
+  /// `list_rank_pids` returns the local ranks that run.
   LibraryConnections(EventLoop& loop, GangMachine& machine,
                      std::function<std::vector<pid_t>()> list_rank_pids);
 
+  /// Passes this machine's addresses to the GangMachine once another thread has listed them. Returns whether
+  /// that has happened.
+  bool poll_local_addresses();
   /// Like GangHost::find_stalled_connection.
   std::optional<uint32_t> find_stalled_connection(Duration active_time, Duration timeout);
 
@@ -32,8 +36,9 @@ class LibraryConnections {
   bool probe_path(const std::string& address, uint32_t node_index, Duration timeout);
 
   EventLoop& loop_;
-  const GangMachine& machine_;
+  GangMachine& machine_;
   std::function<std::vector<pid_t>()> list_rank_pids_;
+  std::future<std::vector<std::string>> address_listing_;
   std::vector<std::string> local_addresses_;
   std::map<uint64_t, ConnectionProgress> connections_;  ///< By inode number, also those of other programs.
   std::map<std::string, PathProbe> path_probes_;        ///< By address.

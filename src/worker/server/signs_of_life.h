@@ -8,6 +8,7 @@
 namespace lockstep {
 
 /// Implements WorkerHost::find_signs_of_life. A target that the kernel cannot inspect counts as running.
-std::set<WorkerId> find_signs_of_life(const proto::SilenceQuery& query);
+std::set<WorkerId> find_signs_of_life(const proto::SilenceQuery& query,
+                                      const std::vector<std::string>& local_addresses);
 
 }  // namespace lockstep

@@ -12,6 +12,7 @@
 #include "common/log.h"
 #include "common/random.h"
 #include "common/rank_resources.h"
+#include "common/run_queue_time.h"
 #include "common/signal_file.h"
 #include "process/descendant_guard.h"
 #include "process/scope_watchdog.h"
@@ -98,8 +99,7 @@ class WorkerServer final : public WorkerHost {
             {configuration_.listen_host, configuration_.gang_port},
             [this](const proto::Datagram& datagram) { return machine_->handle_datagram(datagram); }));
     description.mutable_address()->set_gang_port(gang_port);
-    for (const std::string& address : list_interface_addresses())
-      description.add_interface_addresses(address);
+    for (const std::string& address : interface_addresses_) description.add_interface_addresses(address);
     description.set_follows_planned_stop(remove_planned_stop_marker(configuration_.data_directory));
     log_info("worker started: worker_id={} slot_count={} gang_port={} storage_port={}",
              configuration_.worker_id, configuration_.slot_count, gang_port, storage_->get_port());
@@ -142,8 +142,10 @@ class WorkerServer final : public WorkerHost {
   uint32_t count_received_bytes() override { return lockstep::count_received_bytes(); }
 
   std::set<WorkerId> find_signs_of_life(const proto::SilenceQuery& query) override {
-    return lockstep::find_signs_of_life(query);
+    return lockstep::find_signs_of_life(query, interface_addresses_);
   }
+
+  Duration get_run_queue_time() override { return read_run_queue_time(); }
 
   void measure_throughput(std::vector<proto::WorkerAddress> peers) override {
     throughput_meter_.measure_peers(std::move(peers));
@@ -361,6 +363,7 @@ class WorkerServer final : public WorkerHost {
   std::map<AttemptId, TaskDriver> tasks_;
   std::optional<StatefulServices> services_;
   std::optional<WorkerMachine> machine_;
+  const std::vector<std::string> interface_addresses_ = list_interface_addresses();
   Duration tick_interval_{};
   Timer tick_timer_;
   Timer position_timer_;

@@ -31,6 +31,7 @@ class WorkerMachineTest : public testing::Test, public WorkerHost {
   }
   void send_datagram_to_worker(const proto::WorkerAddress&, const proto::Datagram&) override {}
   uint32_t count_received_bytes() override { return received_size_bytes_ += received_bytes_per_tick_; }
+  Duration get_run_queue_time() override { return run_queue_time_; }
   void measure_throughput(std::vector<proto::WorkerAddress> peers) override {
     throughput_peers_ = std::move(peers);
   }
@@ -116,6 +117,7 @@ class WorkerMachineTest : public testing::Test, public WorkerHost {
   std::vector<proto::WorkerAddress> throughput_peers_;
   int machine_measurement_count_ = 0;
   uint32_t received_size_bytes_ = 0;
+  Duration run_queue_time_{};
   uint32_t received_bytes_per_tick_ = 0;
   LinkMonitor monitor_{/*seed=*/2, now_};
   WorkerMachine machine_{*this, monitor_, {.incarnation = kIncarnation, .coordinator_count = 3}, now_};
@@ -303,6 +305,14 @@ TEST_F(WorkerMachineTest, KeepsItsLeaderAfterItsOwnPause) {
   machine_.handle_tick(now_ + 1min);
   EXPECT_TRUE(machine_.is_registered());
   EXPECT_TRUE(last_event_.has_heartbeat());
+}
+
+TEST_F(WorkerMachineTest, ReportsAPauseButNoWaitForACpu) {
+  machine_.handle_tick(now_ += 3s);
+  EXPECT_GT(last_event_.heartbeat().report().machine().pause_seconds(), 2);
+  run_queue_time_ = 2900ms;
+  machine_.handle_tick(now_ += 3s);
+  EXPECT_EQ(last_event_.heartbeat().report().machine().pause_seconds(), 0);
 }
 
 proto::TaskFinished make_task_result(int manifest_size_bytes) {
