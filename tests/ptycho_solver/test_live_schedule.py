@@ -125,5 +125,5 @@ def test_window_frames_need_the_live_schedule(reconstruct):
 def test_measured_scan_has_the_error_of_the_batch_schedule(shared_cluster, test_data_directory, result_path):
     directory = test_data_directory / "siemens-star"
     arguments = ["--probe", directory / "probe.npy", "--window-frames", 300, "--output", result_path]
-    report = shared_cluster.run_json("reconstruct", directory / "scan.cxi", *LIVE, *arguments)
+    report = shared_cluster.run_json("reconstruct", directory / "scan.cxi", *LIVE, "--ranks", 2, *arguments)
     assert report["window_frames"] == 300 and report["error"] < 0.0117

@@ -31,10 +31,17 @@ PhaseSeconds compute_phase_seconds(const ScanResult& result, const StageInfo& so
   // The solver's times count from its start, which may precede the end of the scan.
   double solver_time = last.allocation_time + last.wire_up_seconds;
   end_phase("wire_up", solver_time);
+  const std::map<std::string, double>& solver_seconds = result.solution.phase_seconds;
+  for (const char* name : {"wait", "exchange", "retirement"})
+    solver_time += solver_seconds.contains(name) ? solver_seconds.at(name) : 0;
   for (const char* name : {"input", "setup", "compute", "collectives", "checkpoint"}) {
-    const auto entry = result.solution.phase_seconds.find(name);
-    if (entry != result.solution.phase_seconds.end()) end_phase(name, solver_time += entry->second);
+    const auto entry = solver_seconds.find(name);
+    if (entry == solver_seconds.end()) continue;
+    solver_time += entry->second;
+    if (!result.solution.window) end_phase(name, solver_time);
   }
+  // The live schedule repeats its phases, so their totals do not show which followed the scan's end.
+  if (result.solution.window) end_phase("windows", solver_time);
   end_phase("commit", last.end_time);
   end_phase("read", read_time);
   return phases;

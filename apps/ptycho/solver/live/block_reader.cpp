@@ -107,20 +107,19 @@ Status BlockReader::receive_batch() {
   return {};
 }
 
-Result<LoadedBlock> BlockReader::load_block(uint64_t begin, uint64_t frame_count,
-                                            const ReferenceFrames& reference) {
+Result<FrameBlock> BlockReader::wait_for_block(uint64_t begin, uint64_t frame_count) {
   FrameBlock block{begin,
                    begin + frame_count < planned_frame_count_ ? begin + frame_count : FrameBlock::kOpenEnd};
   while (!is_sealed_ && !index_.is_complete(block)) LOCKSTEP_RETURN_IF_ERROR(receive_batch());
   if (is_sealed_ && !index_.has_frames_from(block.end)) block.end = FrameBlock::kOpenEnd;
-  return read_block(block, reference);
+  return block;
 }
 
 Result<LoadedBlock> BlockReader::reload_block(FrameBlock block, uint64_t batch_count,
                                               const ReferenceFrames& reference) {
   while (!is_sealed_ && index_.get_batch_count() < batch_count) LOCKSTEP_RETURN_IF_ERROR(receive_batch());
   read_batch_count_ = batch_count;
-  return read_block(block, reference);
+  return load_block(block, reference);
 }
 
 std::vector<uint64_t> BlockReader::release_frames(uint64_t frame_index) {
@@ -164,7 +163,7 @@ Result<RankInput> BlockReader::read_records(FrameBlock block) {
   return builder.take_input();
 }
 
-Result<LoadedBlock> BlockReader::read_block(FrameBlock block, const ReferenceFrames& reference) {
+Result<LoadedBlock> BlockReader::load_block(FrameBlock block, const ReferenceFrames& reference) {
   Communicator& communicator = gang_->communicator();
   LoadedBlock loaded{block};
   LOCKSTEP_ASSIGN_OR_RETURN(loaded.input, read_records(block));

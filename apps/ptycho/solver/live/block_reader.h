@@ -53,9 +53,11 @@ class BlockReader {
   BlockReader(Gang& gang, const SolverParameters& parameters, FrameShape frame_shape,
               uint64_t planned_frame_count);
 
-  /// Collective. Waits until the block of `frame_count` frames from `begin` is complete, or the input is
-  /// sealed. Earlier frames that have arrived since the previous call are rejected as late.
-  Result<LoadedBlock> load_block(uint64_t begin, uint64_t frame_count, const ReferenceFrames& reference);
+  /// Waits until the block of `frame_count` frames from `begin` is complete, or the input is sealed.
+  Result<FrameBlock> wait_for_block(uint64_t begin, uint64_t frame_count);
+  /// Collective. Follows wait_for_block. Earlier frames that have arrived since the previous call are
+  /// rejected as late.
+  Result<LoadedBlock> load_block(FrameBlock block, const ReferenceFrames& reference);
   /// Collective. Loads the `block` of an earlier attempt again, whose get_batch_count was `batch_count` then.
   Result<LoadedBlock> reload_block(FrameBlock block, uint64_t batch_count, const ReferenceFrames& reference);
 
@@ -66,7 +68,6 @@ class BlockReader {
  private:
   Status receive_batch();
   Result<RankInput> read_records(FrameBlock block);
-  Result<LoadedBlock> read_block(FrameBlock block, const ReferenceFrames& reference);
 
   Gang* gang_;
   ScreeningOptions screening_;

@@ -53,11 +53,11 @@ Result<std::optional<SampleWindow>> find_sample_window(const LiveContext& contex
                                                        uint64_t block_frame_count) {
   Communicator& communicator = context.gang.communicator();
   SampleWindow window;
-  LOCKSTEP_ASSIGN_OR_RETURN(window.blocks[1], context.reader.load_block(0, block_frame_count, {}));
+  LOCKSTEP_ASSIGN_OR_RETURN(window.blocks[1], context.load_block(0, block_frame_count, {}));
   while (!window.blocks[1].block.is_last()) {
     window.blocks[0] = std::move(window.blocks[1]);
     LOCKSTEP_ASSIGN_OR_RETURN(window.blocks[1],
-                              context.reader.load_block(window.blocks[0].block.end, block_frame_count, {}));
+                              context.load_block(window.blocks[0].block.end, block_frame_count, {}));
     if (window.blocks[0].counts.used_count + window.blocks[1].counts.used_count == 0) continue;
     LOCKSTEP_ASSIGN_OR_RETURN(window.frames, distribute_blocks(communicator, window.blocks));
     LOCKSTEP_ASSIGN_OR_RETURN(window.statistics, compute_frame_statistics(communicator, window.frames));
@@ -116,6 +116,14 @@ std::optional<BatchReason> check_block_size(uint64_t block_frame_count, uint64_t
 }
 
 }  // namespace
+
+Result<LoadedBlock> LiveContext::load_block(uint64_t begin, uint64_t frame_count,
+                                            const ReferenceFrames& reference) const {
+  timer.end_phase("input");
+  LOCKSTEP_ASSIGN_OR_RETURN(const FrameBlock block, reader.wait_for_block(begin, frame_count));
+  timer.end_phase("wait");
+  return reader.load_block(block, reference);
+}
 
 Result<NodeFrames> distribute_blocks(Communicator& communicator, const BlockPair& blocks) {
   RankInput input;

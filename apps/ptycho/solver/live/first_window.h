@@ -14,6 +14,10 @@ struct LiveContext {
   const LiveScanPlan& plan;
   BlockReader& reader;
   PhaseTimer& timer;
+
+  /// Collective. Waits for the block of `frame_count` frames from `begin`, and loads it.
+  Result<LoadedBlock> load_block(uint64_t begin, uint64_t frame_count,
+                                 const ReferenceFrames& reference) const;
 };
 
 /// The older and the newer block of a window.

@@ -134,7 +134,7 @@ Status LiveSolver::enter_next_block() {
   if (cursor.newer_block.is_last()) return enter_block({{FrameBlock::kOpenEnd, FrameBlock::kOpenEnd}});
   LOCKSTEP_ASSIGN_OR_RETURN(
       LoadedBlock loaded,
-      context_.reader.load_block(cursor.newer_block.end, cursor.block_frame_count, state_.reference));
+      context_.load_block(cursor.newer_block.end, cursor.block_frame_count, state_.reference));
   return enter_block(std::move(loaded));
 }
 
@@ -144,7 +144,7 @@ Status LiveSolver::solve_window(uint32_t round_count) {
   Communicator& communicator = gang_.communicator();
   LOCKSTEP_ASSIGN_OR_RETURN(const NodeFrames frames, distribute_blocks(communicator, blocks_));
   blocks_[0].input = {};
-  context_.timer.end_phase("input");
+  context_.timer.end_phase("exchange");
   LOCKSTEP_ASSIGN_OR_RETURN(PendingFrameStatistics pending_statistics,
                             PendingFrameStatistics::start(communicator, frames));
   const uint64_t first_frame_index = blocks_[0].block.begin;
