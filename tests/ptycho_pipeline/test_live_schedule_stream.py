@@ -157,3 +157,8 @@ def test_retried_batch_fallback_counts_each_frame_once(shared_cluster, start_det
     assert (status["frame_counts"]["rejected"], status["frame_counts"]["duplicate"]) == (7, 0)
     assert get_solver(pipeline)["attempts"][-1]["restored_round"] >= 10
     shared_cluster.run("pipeline", "stop", pipeline.name)
+
+
+def test_pipeline_needs_a_slot_for_the_filter(shared_cluster, start_detector, settings, tmp_path):
+    with pytest.raises(AssertionError, match="32 ranks and the 1 filter slots"):
+        Pipeline(shared_cluster, tmp_path, settings | {"detector": start_detector().address, "ranks": 32})

@@ -21,6 +21,8 @@ namespace {
 /// Filtering a frame costs about as much as two of its 300 updates.
 constexpr uint32_t kRanksPerFilterSlot = 64;
 
+uint32_t count_filter_slots(uint32_t rank_count) { return 1 + rank_count / kRanksPerFilterSlot; }
+
 struct JobPlan : FilterPlan {
   std::vector<Position> positions;
 };
@@ -106,7 +108,7 @@ Settings complete_settings(Settings settings, const FilterPlan& plan, uint32_t r
 
 }  // namespace
 
-Status check_rank_count(Client& client, const ReconstructionOptions& options) {
+Status check_rank_count(Client& client, const ReconstructionOptions& options, bool is_open) {
   LOCKSTEP_ASSIGN_OR_RETURN(const ClusterInfo cluster, client.get_cluster());
   const uint32_t slot_count = count_live_slots(cluster, options.labels);
   if (slot_count == 0 && !options.labels.empty())
@@ -120,6 +122,14 @@ Status check_rank_count(Client& client, const ReconstructionOptions& options) {
     return make_input_error(
         "a gang of {} ranks with {} each exceeds the {} such ranks that fit on the usable workers",
         std::max(required_count, 1u), to_string(parameters.rank_resources), fitting_count);
+  }
+  if (const uint32_t filter_count = count_filter_slots(parameters.rank_count);
+      is_open && parameters.solver.window.schedule == ScheduleKind::kLive &&
+      required_count + filter_count > slot_count) {
+    return make_input_error(
+        "a gang of {} ranks and the {} filter slots of the live schedule exceed the {} slots of the usable "
+        "workers",
+        required_count, filter_count, slot_count);
   }
   if (required_count <= slot_count) return {};
   return make_input_error("a gang of {} ranks exceeds the {} slots of the usable workers", required_count,
@@ -190,7 +200,7 @@ Result<ReconstructionJob> make_reconstruction_job(Client& client, const StoredSc
                  .replaces_stragglers = parameters.checkpoint_interval > 0,
                  .rank_resources = options.parameters.rank_resources,
                  .defers_slots = !is_live,
-                 .producer_slot_count = 1 + rank_count / kRanksPerFilterSlot});
+                 .producer_slot_count = count_filter_slots(rank_count)});
   Stage& solver = job.stages.back();
   if (ranks.minimum > 0) {
     solver.minimum_initial_rank_count =

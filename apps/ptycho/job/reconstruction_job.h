@@ -42,7 +42,8 @@ inline std::string make_reconstruction_job_name(const std::string& scan_name) {
 }
 
 /// Returns kInvalidArgument if the gang exceeds the cluster. Call it before a scan that cannot be repeated.
-Status check_rank_count(Client& client, const ReconstructionOptions& options);
+/// With `is_open`, the job will run while the scan is written.
+Status check_rank_count(Client& client, const ReconstructionOptions& options, bool is_open = false);
 
 /// Returns kInvalidArgument if the scan states a frame count that differs from its number of translations.
 Status check_position_count(const ScanDescription& description);

@@ -140,7 +140,8 @@ Result<Job> make_pipeline_job(PipelineOptions options, std::map<std::string, std
 Result<JobId> submit_services(Client& client, const PipelineOptions& options,
                               std::map<std::string, std::string> further_files, bool is_update) {
   LOCKSTEP_RETURN_IF_ERROR(validate_pipeline_options(options));
-  if (!options.positions.empty()) LOCKSTEP_RETURN_IF_ERROR(check_rank_count(client, options.reconstruction));
+  if (!options.positions.empty())
+    LOCKSTEP_RETURN_IF_ERROR(check_rank_count(client, options.reconstruction, /*is_open=*/true));
   LOCKSTEP_RETURN_IF_ERROR(count_gateway_workers(client, options).status());
   const PipelineStore store(client, options.name);
   LOCKSTEP_ASSIGN_OR_RETURN(const PipelineState state, store.read_state());
