@@ -50,6 +50,7 @@ class Client {
   virtual Result<std::unique_ptr<RecordReader>> open_output(JobId job_id, StageIndex stage_index) = 0;
   /// Connects in the background to the workers of a running gang stage, so that a later open_output needs no
   /// new connection. Unused connections close after 20 s, so repeat the call while the gang runs.
+  /// It also reads up to 2 GiB of the output that the gang's checkpoints hold into this client's memory.
   virtual Status prepare_output(JobId job_id, StageIndex stage_index) = 0;
   /// Reads a saved dataset, or the acknowledged records of a stream without duplicates.
   virtual Result<std::unique_ptr<RecordReader>> open_dataset(std::string_view name) = 0;

@@ -9,6 +9,7 @@
 #include "client/coordinator_channel.h"
 #include "client/info_conversion.h"
 #include "client/job_uploader.h"
+#include "client/output_prefetch.h"
 #include "client/trace_builder.h"
 #include "cluster/configuration.h"
 #include "common/process_bound.h"
@@ -52,6 +53,7 @@ class ClusterClient final : public Client, public ProcessBound<ClusterClient> {
         loop_thread_(start_thread_without_signals([this] { loop_.run(); })) {}
 
   ~ClusterClient() override {
+    prefetcher_.reset();
     uploader_.reset();
     storage_.reset();
     loop_.stop();
@@ -66,6 +68,7 @@ class ClusterClient final : public Client, public ProcessBound<ClusterClient> {
         loop_, {.data_key = response.session().data_key(),
                 .send_request = std::bind_front(&ClusterClient::send_storage_request, this)});
     uploader_.emplace(*storage_);
+    prefetcher_.emplace(std::bind_front(&StorageClient::open_manifest, storage_.get()));
     return {};
   }
 
@@ -175,7 +178,7 @@ class ClusterClient final : public Client, public ProcessBound<ClusterClient> {
       task_index = response.next_task_index();
     } while (task_index != 0);
     for (auto& [worker_id, worker] : workers) *manifest.add_workers() = std::move(worker);
-    return storage_->open_manifest(std::move(manifest));
+    return prefetcher_->open_manifest({job_id, stage_index.value}, std::move(manifest));
   }
 
   Status prepare_output(JobId job_id, StageIndex stage_index) override {
@@ -199,6 +202,13 @@ class ClusterClient final : public Client, public ProcessBound<ClusterClient> {
       if (worker_ids.contains(worker.address().worker_id())) addresses.push_back(worker.address());
     }
     storage_->prepare_connections(std::move(addresses));
+
+    request.mutable_get_output()->set_job_id(job_id.value);
+    request.mutable_get_output()->set_stage_index(stage_index.value);
+    request.mutable_get_output()->set_is_prefetch(true);
+    // A stage without a checkpoint has nothing to prefetch.
+    if (Result<proto::ClientResponse> stored = call_coordinator(request); stored.ok())
+      prefetcher_->prefetch_parts({job_id, stage_index.value}, std::move(*stored->mutable_manifest()));
     return {};
   }
 
@@ -354,6 +364,7 @@ class ClusterClient final : public Client, public ProcessBound<ClusterClient> {
   std::thread loop_thread_;
   std::unique_ptr<StorageClient> storage_;
   std::optional<JobUploader> uploader_;
+  std::optional<OutputPrefetcher> prefetcher_;
 };
 
 }  // namespace

@@ -251,6 +251,9 @@ Status validate_pipeline_options(const PipelineOptions& options) {
     LOCKSTEP_RETURN_IF_ERROR(
         read_position_file(options.positions, options.position_stream.metres_per_unit).status());
   }
+  if (reconstruction.parameters.solver.window.schedule == ScheduleKind::kLive &&
+      reconstruction.user_code.has_solver())
+    return make_input_error("the schedule live needs Lockstep's own solver");
   return validate_solver_parameters(reconstruction.parameters.solver);
 }
 

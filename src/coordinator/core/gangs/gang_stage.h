@@ -64,6 +64,9 @@ class GangStage final : public StageController {
   void stop_processes(const Status& cause) override;
   std::string describe_lost_data() const override;
   proto::Manifest make_output_manifest() override { return attempts_.get_last_commit()->get_manifest(); }
+  const proto::Manifest* find_last_commit() const override {
+    return attempts_.get_last_commit() != nullptr ? &attempts_.get_last_commit()->get_manifest() : nullptr;
+  }
 
  private:
   /// A commit that waits until all its blocks are durable, and its input can be verified.

@@ -249,8 +249,10 @@ Status ClientService::get_output(Caller caller, const Session& session, const pr
   proto::ClientResponse response;
   proto::Manifest& manifest = *response.mutable_manifest();
   const StageKey stage{job_id, request.stage_index()};
-  if (const auto output = jobs_.find_paged_output(stage);
-      output != nullptr && request.has_first_task_index()) {
+  if (request.is_prefetch()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(manifest, jobs_.get_checkpointed_output(stage));
+  } else if (const auto output = jobs_.find_paged_output(stage);
+             output != nullptr && request.has_first_task_index()) {
     uint32_t next_index = 0;
     std::tie(manifest, next_index) = output->make_manifest_page(request.first_task_index());
     response.set_next_task_index(next_index < output->get_fragment_count() ? next_index : 0);

@@ -403,6 +403,12 @@ std::shared_ptr<JobDataset> JobController::get_paged_output(uint32_t stage_index
   return stages_.at(stage_index)->find_paged_output();
 }
 
+const proto::Manifest* JobController::find_output_checkpoint(uint32_t stage_index) const {
+  if (stage_index >= stages_.size() || !record_.spec().stages(static_cast<int>(stage_index)).is_output())
+    return nullptr;
+  return stages_[stage_index]->find_last_commit();
+}
+
 proto::JobInfo JobController::describe_ended_job() const {
   proto::JobInfo info = make_job_info();
   info.set_end_time(end_time_.value());

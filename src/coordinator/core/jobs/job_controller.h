@@ -56,6 +56,8 @@ class JobController final : private StageOwner {
   std::shared_ptr<JobDataset> find_paged_output(uint32_t stage_index) const;
   /// For an output of make_ended_record that has pages.
   std::shared_ptr<JobDataset> get_paged_output(uint32_t stage_index) const;
+  /// Returns null unless the stage has is_output and a checkpoint.
+  const proto::Manifest* find_output_checkpoint(uint32_t stage_index) const;
 
   /// These require has_ended.
   proto::JobInfo describe_ended_job() const;

@@ -329,6 +329,20 @@ Result<proto::Manifest> JobTable::get_output(StageKey stage) const {
                     stage.job_id);
 }
 
+Result<proto::Manifest> JobTable::get_checkpointed_output(StageKey stage) const {
+  const JobController* job = find_controller(stage.job_id);
+  const proto::Manifest* checkpoint =
+      job == nullptr ? nullptr : job->find_output_checkpoint(stage.stage_index);
+  if (checkpoint == nullptr)
+    return make_error(ErrorCode::kNotFound, "stage {} of job {} has no checkpoint", stage.stage_index,
+                      stage.job_id);
+  proto::Manifest manifest;
+  for (const proto::Part& part : checkpoint->parts()) {
+    if (part.role() == proto::Part::ROLE_OUTPUT) *manifest.add_parts() = part;
+  }
+  return manifest;
+}
+
 proto::ClusterInfo JobTable::describe_cluster() const {
   proto::ClusterInfo info = driver_info_;
   info.set_replication_factor(context_.options.replication_factor);

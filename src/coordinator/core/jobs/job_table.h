@@ -41,6 +41,8 @@ class JobTable final : public ClusterView {
   Result<proto::Manifest> get_output(StageKey stage) const;
   /// Returns nullptr unless that output is in pages, and will stay there.
   std::shared_ptr<JobDataset> find_paged_output(StageKey stage) const;
+  /// Returns the output parts that a running gang's last checkpoint holds.
+  Result<proto::Manifest> get_checkpointed_output(StageKey stage) const;
   const JobArchive& get_archive() const { return archive_; }
   AccountService& get_accounts() { return accounts_; }
   LogStore& get_log_store() { return logs_; }

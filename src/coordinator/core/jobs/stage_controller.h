@@ -91,6 +91,8 @@ class StageController {
 
   /// Returns the manifest of a committed output, without locations.
   virtual proto::Manifest make_output_manifest() = 0;
+  /// Returns a gang's latest checkpoint or output, or null.
+  virtual const proto::Manifest* find_last_commit() const { return nullptr; }
 
   struct DescriptionOptions {
     bool includes_processes = false;
