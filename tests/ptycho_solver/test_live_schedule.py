@@ -42,6 +42,12 @@ def make_scan_with_lost_beam():
     return scan
 
 
+def make_scan_with_weak_beam(frames=slice(500, 900)):
+    scan = make_long_scan()
+    scan.frames[frames] = np.random.default_rng(0).binomial(scan.frames[frames], 0.05)
+    return scan
+
+
 @pytest.mark.parametrize(
     "make_scan, options, maximum_image_error_ratio",
     [
@@ -52,8 +58,9 @@ def make_scan_with_lost_beam():
         (lambda: make_long_scan(empty_row_count=110), (), 1.35),
         (lambda: make_long_scan(empty_row_count=110, defocus_factor=None), ("--position-axes", "x,y"), 1.35),
         (make_scan_with_lost_beam, (), 1.1),
+        (make_scan_with_weak_beam, (), 1.1),
     ],
-    ids=["raster", "spiral", "fly", "empty_start", "empty_start_without_probe", "lost_beam"],
+    ids=["raster", "spiral", "fly", "empty_start", "empty_start_without_probe", "lost_beam", "weak_beam"],
 )
 def test_result_has_the_quality_of_the_batch_schedule(
     reconstruct, result_path, make_scan, options, maximum_image_error_ratio
@@ -68,6 +75,11 @@ def test_result_has_the_quality_of_the_batch_schedule(
     assert compute_data_error(scan, result_path) < 1.02 * batch["error"]
     assert compute_data_error(scan, result_path) == pytest.approx(live["error"], rel=0.01)
     assert compute_image_error(scan, result_path) < maximum_image_error_ratio * batch_image_error
+
+
+def test_weak_beam_at_the_start_is_reported(reconstruct):
+    live = reconstruct(make_scan_with_weak_beam(slice(0, 300)), *LIVE)
+    assert any("--schedule batch" in text or "batch schedule" in text for text in live["warnings"])
 
 
 @pytest.mark.xfail(strict=True, reason="a window leaves more long-range phase error than the batch schedule")

@@ -1,19 +1,16 @@
 #include "ptycho/solver/live/block_reader.h"
 
 #include <cmath>
-#include <numeric>
 
 #include "ptycho/records/scan_plan.h"
 #include "ptycho/solver/node_output.h"
 #include "ptycho/solver/reduce_fields.h"
 #include "ptycho/solver/screening/input_screening.h"
-#include "ptycho/solver/screening/typical_frame.h"
 
 namespace lockstep::ptycho {
 namespace {
 
 constexpr double kPositionStepsPerPixel = 0x1p20;
-constexpr size_t kReferenceFrameCount = kMinimumScreenedFrameCount;
 
 /// Returns the sections that `rank` reads. A partition has one reader, which therefore sees all copies of a
 /// frame.
@@ -41,37 +38,6 @@ Result<BlockCounts> count_frames(Communicator& communicator, const RankInput& in
 Position round_input_position(Position position) {
   return {std::round(position.row * kPositionStepsPerPixel) / kPositionStepsPerPixel,
           std::round(position.column * kPositionStepsPerPixel) / kPositionStepsPerPixel};
-}
-
-Result<ReferenceFrames> select_reference_frames(Communicator& communicator,
-                                                std::span<const LoadedBlock> blocks) {
-  ReferenceFrames reference{{blocks.front().block.begin, blocks.back().block.end}};
-  std::map<uint64_t, const OwnedInputRecord*> frames;
-  for (const LoadedBlock& loaded : blocks) {
-    for (const OwnedInputRecord& frame : loaded.input.frames) frames[frame.view.frame_index] = &frame;
-  }
-  std::vector<uint64_t> rank_indices(kReferenceFrameCount, UINT64_MAX);
-  auto frame = frames.begin();
-  for (size_t index = 0; index < std::min(frames.size(), kReferenceFrameCount); ++index)
-    rank_indices[index] = frame++->first;
-  std::vector<uint64_t> indices(kReferenceFrameCount * communicator.rank_count());
-  LOCKSTEP_RETURN_IF_ERROR(communicator.allgather<uint64_t>(rank_indices, indices));
-  std::vector<size_t> order(indices.size());
-  std::iota(order.begin(), order.end(), 0);
-  std::ranges::partial_sort(order, order.begin() + kReferenceFrameCount, {},
-                            [&](size_t index) { return indices[index]; });
-  for (const size_t index : std::span(order).first(kReferenceFrameCount)) {
-    if (indices[index] == UINT64_MAX) break;
-    const auto holder = static_cast<uint32_t>(index / kReferenceFrameCount);
-    std::string record;
-    if (holder == communicator.rank()) record = to_string_view(frames.at(indices[index])->bytes);
-    uint64_t size_bytes = record.size();
-    LOCKSTEP_RETURN_IF_ERROR(communicator.broadcast(std::span(&size_bytes, 1), holder));
-    record.resize(size_bytes);
-    LOCKSTEP_RETURN_IF_ERROR(communicator.broadcast(std::span<char>(record), holder));
-    if (communicator.rank() == 0) reference.records.push_back(std::move(record));
-  }
-  return reference;
 }
 
 Status write_unused_frames(Gang& gang, const LoadedBlock& loaded) {
@@ -116,10 +82,11 @@ Result<FrameBlock> BlockReader::wait_for_block(uint64_t begin, uint64_t frame_co
 }
 
 Result<LoadedBlock> BlockReader::reload_block(FrameBlock block, uint64_t batch_count,
-                                              const ReferenceFrames& reference) {
+                                              ScreeningContext context) {
   while (!is_sealed_ && index_.get_batch_count() < batch_count) LOCKSTEP_RETURN_IF_ERROR(receive_batch());
   read_batch_count_ = batch_count;
-  return load_block(block, reference);
+  context_ = std::move(context);
+  return load_block(block);
 }
 
 std::vector<uint64_t> BlockReader::release_frames(uint64_t frame_index) {
@@ -163,30 +130,16 @@ Result<RankInput> BlockReader::read_records(FrameBlock block) {
   return builder.take_input();
 }
 
-Result<LoadedBlock> BlockReader::load_block(FrameBlock block, const ReferenceFrames& reference) {
+Result<LoadedBlock> BlockReader::load_block(FrameBlock block) {
   Communicator& communicator = gang_->communicator();
-  LoadedBlock loaded{block};
+  LoadedBlock loaded{.block = block, .preceding_context = context_};
   LOCKSTEP_ASSIGN_OR_RETURN(loaded.input, read_records(block));
   LOCKSTEP_ASSIGN_OR_RETURN(loaded.counts, count_frames(communicator, loaded.input));
   if (loaded.counts.used_count == 0) return loaded;
 
-  const TimelineSpan span(communicator, "screen_frames");
-  RankInput screened{.frames = std::move(loaded.input.frames)};
-  if (block.end <= reference.source.begin || block.begin >= reference.source.end) {
-    RankInputBuilder builder;
-    for (const std::string& record : reference.records)
-      LOCKSTEP_RETURN_IF_ERROR(builder.add_record(to_bytes(record)).status());
-    std::ranges::move(builder.take_input().frames, std::back_inserter(screened.frames));
-  }
   LOCKSTEP_ASSIGN_OR_RETURN(loaded.excluded_pixels,
-                            screen_input(communicator, screening_, frame_shape_, screened));
-  const auto is_reference = [&](const auto& entry) { return !block.contains(entry.frame_index); };
-  std::erase_if(screened.frames, [&](const OwnedInputRecord& frame) { return is_reference(frame.view); });
-  std::erase_if(screened.rejected_frames, is_reference);
-  std::erase_if(loaded.excluded_pixels.outliers, is_reference);
+                            screen_input(communicator, screening_, frame_shape_, loaded.input, &context_));
   if (gang_->rank() != 0) loaded.excluded_pixels.defective_indices.clear();
-  loaded.input.frames = std::move(screened.frames);
-  std::ranges::move(screened.rejected_frames, std::back_inserter(loaded.input.rejected_frames));
   LOCKSTEP_ASSIGN_OR_RETURN(loaded.counts, count_frames(communicator, loaded.input));
   return loaded;
 }

@@ -4,6 +4,7 @@
 #include "ptycho/records/parameters.h"
 #include "ptycho/solver/input/rank_input.h"
 #include "ptycho/solver/live/batch_index.h"
+#include "ptycho/solver/screening/screening_context.h"
 
 namespace lockstep::ptycho {
 
@@ -30,17 +31,8 @@ struct LoadedBlock {
   BlockCounts counts;
   RankInput input;
   ExcludedPixels excluded_pixels;
+  ScreeningContext preceding_context;  ///< With which it was screened.
 };
-
-/// A few frames with a beam, beside which the screening recognizes a whole block without one.
-struct ReferenceFrames {
-  FrameBlock source;                 ///< The blocks that overlap it are screened without them.
-  std::vector<std::string> records;  ///< Only on rank 0.
-};
-
-/// Collective. Returns the first used frames of the consecutive `blocks`.
-Result<ReferenceFrames> select_reference_frames(Communicator& communicator,
-                                                std::span<const LoadedBlock> blocks);
 
 /// Collective over the node. Writes the rejections, duplicates, excluded pixels and the beam centre of
 /// `loaded`.
@@ -57,9 +49,12 @@ class BlockReader {
   Result<FrameBlock> wait_for_block(uint64_t begin, uint64_t frame_count);
   /// Collective. Follows wait_for_block. Earlier frames that have arrived since the previous call are
   /// rejected as late.
-  Result<LoadedBlock> load_block(FrameBlock block, const ReferenceFrames& reference);
+  Result<LoadedBlock> load_block(FrameBlock block);
   /// Collective. Loads the `block` of an earlier attempt again, whose get_batch_count was `batch_count` then.
-  Result<LoadedBlock> reload_block(FrameBlock block, uint64_t batch_count, const ReferenceFrames& reference);
+  Result<LoadedBlock> reload_block(FrameBlock block, uint64_t batch_count, ScreeningContext context);
+  /// Precedes a return to the scan's first block.
+  void forget_neighbours() { context_.used_frames.clear(); }
+  const ScreeningContext& get_screening_context() const { return context_; }
 
   uint64_t get_batch_count() const { return index_.get_batch_count(); }
   /// Promises to load no frame before `frame_index` again. Returns CheckpointState::consumed_batch_counts.
@@ -71,6 +66,7 @@ class BlockReader {
 
   Gang* gang_;
   ScreeningOptions screening_;
+  ScreeningContext context_;
   FrameShape frame_shape_;
   uint64_t planned_frame_count_;
   bool is_batched_;

@@ -53,11 +53,11 @@ Result<std::optional<SampleWindow>> find_sample_window(const LiveContext& contex
                                                        uint64_t block_frame_count) {
   Communicator& communicator = context.gang.communicator();
   SampleWindow window;
-  LOCKSTEP_ASSIGN_OR_RETURN(window.blocks[1], context.load_block(0, block_frame_count, {}));
+  LOCKSTEP_ASSIGN_OR_RETURN(window.blocks[1], context.load_block(0, block_frame_count));
   while (!window.blocks[1].block.is_last()) {
     window.blocks[0] = std::move(window.blocks[1]);
     LOCKSTEP_ASSIGN_OR_RETURN(window.blocks[1],
-                              context.load_block(window.blocks[0].block.end, block_frame_count, {}));
+                              context.load_block(window.blocks[0].block.end, block_frame_count));
     if (window.blocks[0].counts.used_count + window.blocks[1].counts.used_count == 0) continue;
     LOCKSTEP_ASSIGN_OR_RETURN(window.frames, distribute_blocks(communicator, window.blocks));
     LOCKSTEP_ASSIGN_OR_RETURN(window.statistics, compute_frame_statistics(communicator, window.frames));
@@ -117,12 +117,11 @@ std::optional<BatchReason> check_block_size(uint64_t block_frame_count, uint64_t
 
 }  // namespace
 
-Result<LoadedBlock> LiveContext::load_block(uint64_t begin, uint64_t frame_count,
-                                            const ReferenceFrames& reference) const {
+Result<LoadedBlock> LiveContext::load_block(uint64_t begin, uint64_t frame_count) const {
   timer.end_phase("input");
   LOCKSTEP_ASSIGN_OR_RETURN(const FrameBlock block, reader.wait_for_block(begin, frame_count));
   timer.end_phase("wait");
-  return reader.load_block(block, reference);
+  return reader.load_block(block);
 }
 
 Result<NodeFrames> distribute_blocks(Communicator& communicator, const BlockPair& blocks) {
@@ -213,7 +212,6 @@ Result<std::variant<FirstWindow, BatchReason>> reconstruct_first_window(const Li
   cursor.block_frame_count = select_block_frame_count(window_frame_count, first_count, sizes);
   if (auto reason = check_block_size(cursor.block_frame_count, scan.frame_count))
     return Outcome(std::move(*reason));
-  LOCKSTEP_ASSIGN_OR_RETURN(state.reference, select_reference_frames(communicator, sample->blocks));
   return Outcome(FirstWindow{std::move(sample->blocks), std::move(window), sample->statistics.error_scale});
 }
 

@@ -16,8 +16,7 @@ struct LiveContext {
   PhaseTimer& timer;
 
   /// Collective. Waits for the block of `frame_count` frames from `begin`, and loads it.
-  Result<LoadedBlock> load_block(uint64_t begin, uint64_t frame_count,
-                                 const ReferenceFrames& reference) const;
+  Result<LoadedBlock> load_block(uint64_t begin, uint64_t frame_count) const;
 };
 
 /// The older and the newer block of a window.
@@ -41,7 +40,7 @@ struct BatchReason {
   std::string text;
 };
 
-/// Collective. Sets the model, the probe, the block size and the reference frames of `state`. It writes no
+/// Collective. Sets the model, the probe and the block size of `state`. It writes no
 /// output and releases no frame, so the batch schedule can follow.
 Result<std::variant<FirstWindow, BatchReason>> reconstruct_first_window(const LiveContext& context,
                                                                         LiveState& state);

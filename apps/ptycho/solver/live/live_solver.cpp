@@ -88,6 +88,7 @@ Result<std::optional<BatchReason>> LiveSolver::start_scan() {
     LOCKSTEP_RETURN_IF_ERROR(nodes_->broadcast(std::as_writable_bytes(std::span(probe.values)), 0));
   }
   state_.cursor.newer_block = {};
+  context_.reader.forget_neighbours();
   for (size_t index = 0; index < blocks_.size(); ++index) LOCKSTEP_RETURN_IF_ERROR(enter_next_block());
   LOCKSTEP_RETURN_IF_ERROR(solve_window(context_.parameters.round_count));
   return std::optional<BatchReason>();
@@ -107,13 +108,12 @@ Result<bool> LiveSolver::restore_checkpoint() {
   LOCKSTEP_RETURN_IF_ERROR(gang_.communicator().broadcast(std::as_writable_bytes(std::span(&header, 1)), 0));
   if (!header.is_live) return false;
   const LiveCursor& cursor = state_.cursor = header.cursor;
-  state_.reference.source = cursor.first_sample_window;
-  if (gang_.rank() != 0) state_.reference.records.clear();
+  if (gang_.rank() != 0) state_.screening = {};
   LOCKSTEP_RETURN_IF_ERROR(create_canvas());
   if (canvas_ && !state_.tile_indices.empty())
     LOCKSTEP_RETURN_IF_ERROR(gang_.restore_array(0, canvas_->describe_patches(state_.tile_indices)));
   LOCKSTEP_ASSIGN_OR_RETURN(
-      blocks_[1], context_.reader.reload_block(cursor.newer_block, cursor.batch_count, state_.reference));
+      blocks_[1], context_.reader.reload_block(cursor.newer_block, cursor.batch_count, state_.screening));
   return true;
 }
 
@@ -123,6 +123,7 @@ Status LiveSolver::enter_block(LoadedBlock loaded) {
   cursor.newer_block = loaded.block;
   cursor.batch_count = context_.reader.get_batch_count();
   cursor.counts.add_counts(loaded.counts);
+  state_.screening = std::move(loaded.preceding_context);
   blocks_[0] = std::exchange(blocks_[1], std::move(loaded));
   context_.timer.end_phase("input");
   gang_.end_phase("input");
@@ -132,9 +133,8 @@ Status LiveSolver::enter_block(LoadedBlock loaded) {
 Status LiveSolver::enter_next_block() {
   const LiveCursor& cursor = state_.cursor;
   if (cursor.newer_block.is_last()) return enter_block({{FrameBlock::kOpenEnd, FrameBlock::kOpenEnd}});
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      LoadedBlock loaded,
-      context_.load_block(cursor.newer_block.end, cursor.block_frame_count, state_.reference));
+  LOCKSTEP_ASSIGN_OR_RETURN(LoadedBlock loaded,
+                            context_.load_block(cursor.newer_block.end, cursor.block_frame_count));
   return enter_block(std::move(loaded));
 }
 
@@ -199,6 +199,12 @@ Status LiveSolver::finish_scan() {
   while (!blocks_[0].block.is_last()) {
     LOCKSTEP_RETURN_IF_ERROR(enter_next_block());
     LOCKSTEP_RETURN_IF_ERROR(solve_window((context_.parameters.round_count + 1) / 2));
+  }
+  if (!context_.parameters.screening.keeps_outliers &&
+      context_.reader.get_screening_context().has_used_dim_frames()) {
+    LOCKSTEP_RETURN_IF_ERROR(
+        write_warning("frames with a much weaker beam were used before the later frames could identify them "
+                      "as outliers, so the image may be wrong. Reconstruct the scan with --schedule batch"));
   }
   if (gang_.rank() == 0) LOCKSTEP_RETURN_IF_ERROR(write_summary());
   gang_.end_phase("output");

@@ -13,8 +13,9 @@ std::string encode_live_state(const LiveState& state) {
   std::string fields;
   FieldWriter writer(fields);
   writer.write_values(state.cursor, state.first_fit, state.totals, state.preview.object_shape,
-                      uint64_t{state.reference.records.size()});
-  for (const std::string& record : state.reference.records) writer.write_array(record);
+                      state.screening.gain, state.screening.distribution);
+  writer.write_array(state.screening.used_frames);
+  writer.write_array(state.screening.defective_indices);
   writer.write_array(encode_probe_record(state.probe.probe));
   writer.write_array(state.probe.prior_offsets);
   writer.write_array(state.probe.prior_weights);
@@ -29,11 +30,10 @@ Result<std::optional<LiveState>> decode_live_state(std::string_view encoded) {
   if (!encoded.starts_with(kSignature)) return std::optional<LiveState>();
   LiveState state;
   FieldReader reader(to_bytes(encoded.substr(kSignature.size())));
-  uint64_t reference_count = 0;
   reader.read_values(state.cursor, state.first_fit, state.totals, state.preview.object_shape,
-                     reference_count);
-  for (uint64_t index = 0; index < reference_count; ++index)
-    reader.read_array(state.reference.records.emplace_back());
+                     state.screening.gain, state.screening.distribution);
+  reader.read_array(state.screening.used_frames);
+  reader.read_array(state.screening.defective_indices);
   LOCKSTEP_ASSIGN_OR_RETURN(state.probe.probe, decode_probe_record(reader.read_array_bytes(1)));
   reader.read_array(state.probe.prior_offsets);
   reader.read_array(state.probe.prior_weights);

@@ -38,7 +38,6 @@ struct ProbeState {
 
 struct LiveState {
   LiveCursor cursor;
-  ReferenceFrames reference;
 
   // On each node's first rank.
   ProbeState probe;
@@ -47,7 +46,8 @@ struct LiveState {
   std::vector<uint32_t> tile_indices;  ///< Of the checkpoint's array.
 
   // On rank 0.
-  FitQuality first_fit;  ///< Of `first_sample_window`.
+  ScreeningContext screening;  ///< That preceded `newer_block`.
+  FitQuality first_fit;        ///< Of `first_sample_window`.
   RetiredTotals totals;
   std::vector<double> error_history;
   ScanPreview preview;

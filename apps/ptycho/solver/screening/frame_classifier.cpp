@@ -76,6 +76,25 @@ void FrameDistribution::add_frame(const FrameMeasurement& frame) {
       static_cast<int32_t>(std::lround(kPairExcessScale * std::max(frame.pair_excess, -kSignificance)));
 }
 
+void FrameDistribution::add_frames(const FrameDistribution& other, double factor) {
+  const auto add_count = [&](int32_t sum, int32_t count) {
+    return sum + static_cast<int32_t>(factor * count);
+  };
+  for (const auto population :
+       {&FrameDistribution::patterned, &FrameDistribution::flat, &FrameDistribution::featureless}) {
+    for (const auto histogram : {&Population::totals, &Population::signals}) {
+      Histogram& sums = this->*population.*histogram;
+      std::ranges::transform(sums, other.*population.*histogram, sums.begin(), add_count);
+    }
+  }
+  featureless_pair_excess = add_count(featureless_pair_excess, other.featureless_pair_excess);
+}
+
+int32_t FrameDistribution::count_frames() const {
+  return ptycho::count_frames(patterned.totals) + ptycho::count_frames(flat.totals) +
+         ptycho::count_frames(featureless.totals);
+}
+
 uint32_t find_quantile_level(const Histogram& histogram, double quantile) {
   auto remaining_count = static_cast<int32_t>(quantile * count_frames(histogram));
   for (uint32_t level = 0; level < kLevelCount; ++level) {

@@ -43,6 +43,9 @@ struct FrameDistribution {
   };
 
   void add_frame(const FrameMeasurement& frame);
+  /// Adds `factor` times each count of `other`, rounded towards zero.
+  void add_frames(const FrameDistribution& other, double factor);
+  int32_t count_frames() const;
 
   Population patterned;
   Population flat;                      ///< The frames with `is_flat` that are not featureless.
@@ -69,6 +72,7 @@ class FrameClassifier {
   /// Returns whether the intensities vary enough for a sample with a hole or an opaque area.
   bool has_strong_contrast() const { return has_bright_frames() || has_attenuated_frames_; }
   bool has_bright_frames() const { return std::isfinite(maximum_total_); }
+  bool has_dim_frames() const { return std::isfinite(minimum_signal_); }
 
  private:
   bool is_blank(const FrameMeasurement& frame) const;

@@ -19,9 +19,34 @@ struct ScanDistribution {
   FrameDistribution::Histogram largest_spikes{};  ///< Of each frame; level 0 without a spike.
 };
 
+/// What all ranks need of rank 0's ScreeningContext.
+struct ContextSummary {
+  uint64_t frame_count = 0;
+  uint64_t defective_count = 0;
+  double gain_ratio = 1;  ///< The context's gain / the block's.
+};
+
+/// Collective with a `context`, which takes the block's `gain` if it has no frame yet.
+Result<ContextSummary> share_context(Communicator& communicator, ScreeningContext* context, float gain) {
+  if (context == nullptr) return ContextSummary();
+  const auto frame_count = static_cast<uint64_t>(context->distribution.count_frames());
+  if (frame_count == 0) context->gain = gain;
+  ContextSummary summary{frame_count, context->defective_indices.size(), context->gain / gain};
+  LOCKSTEP_RETURN_IF_ERROR(communicator.broadcast(std::as_writable_bytes(std::span(&summary, 1)), 0));
+  return summary;
+}
+
+void scale_measurement(double factor, FrameMeasurement& measurement) {
+  measurement.total *= factor;
+  measurement.signal *= factor;
+  measurement.background_variance *= factor;
+}
+
+/// Collective. Returns the sum of all ranks' `frames` and `other_frames`.
 Result<ScanDistribution> reduce_distribution(Communicator& communicator,
-                                             std::span<const ScreenedFrame> frames) {
-  ScanDistribution distribution;
+                                             std::span<const ScreenedFrame> frames,
+                                             const FrameDistribution& other_frames = {}) {
+  ScanDistribution distribution{other_frames};
   for (const auto& [measurement, spikes] : frames) {
     distribution.frames.add_frame(measurement);
     const float largest =
@@ -46,6 +71,16 @@ Status exclude_spikes(double threshold, const FrameInspector& inspector, OwnedIn
   return {};
 }
 
+FrameSummary summarize_frame(const InputRecord& frame, const FrameMeasurement& measurement, double distance,
+                             FrameClass frame_class) {
+  return {frame.frame_index,
+          frame.position,
+          static_cast<float>(measurement.total),
+          static_cast<float>(measurement.signal),
+          static_cast<float>(distance),
+          frame_class};
+}
+
 Result<std::vector<FrameSummary>> summarize_frames(std::span<const OwnedInputRecord> frames,
                                                    std::span<const ScreenedFrame> screened,
                                                    const FrameClassifier& classifier,
@@ -58,12 +93,7 @@ Result<std::vector<FrameSummary>> summarize_frames(std::span<const OwnedInputRec
     if (classifier.has_bright_frames()) {
       LOCKSTEP_ASSIGN_OR_RETURN(distance, inspector.measure_pattern_distance(frame));
     }
-    summaries[index] = {frame.frame_index,
-                        frame.position,
-                        static_cast<float>(measurement.total),
-                        static_cast<float>(measurement.signal),
-                        static_cast<float>(distance),
-                        classifier.classify_frame(measurement)};
+    summaries[index] = summarize_frame(frame, measurement, distance, classifier.classify_frame(measurement));
     return {};
   }));
   return summaries;
@@ -85,7 +115,7 @@ std::optional<std::string_view> find_rejection_reason(const ScreenedFrame& scree
 }  // namespace
 
 Result<ExcludedPixels> screen_input(Communicator& communicator, ScreeningOptions options, FrameShape shape,
-                                    RankInput& input) {
+                                    RankInput& input, ScreeningContext* context) {
   PixelSums sums(shape);
   std::vector<NonzeroPixel> pixels;
   for (OwnedInputRecord& frame : input.frames) {
@@ -93,19 +123,30 @@ Result<ExcludedPixels> screen_input(Communicator& communicator, ScreeningOptions
     sums.add_frame(frame.view.kind, pixels);
     frame.digest = make_frame_digest(shape, pixels);
   }
-  return screen_input(communicator, options, sums, /*thread_count=*/1, input);
+  return screen_input(communicator, options, sums, /*thread_count=*/1, input, context);
 }
 
 Result<ExcludedPixels> screen_input(Communicator& communicator, ScreeningOptions options,
-                                    const PixelSums& sums, size_t thread_count, RankInput& input) {
+                                    const PixelSums& sums, size_t thread_count, RankInput& input,
+                                    ScreeningContext* context) {
   const TimelineSpan span(communicator, "screen_frames");
   LOCKSTEP_ASSIGN_OR_RETURN(TypicalFrame typical, compute_typical_frame(communicator, sums, input.frames));
   const uint64_t scan_frame_count = typical.frame_count;
   if (scan_frame_count == 0) return ExcludedPixels();
-  options.keeps_outliers |= scan_frame_count < kMinimumScreenedFrameCount;
+  LOCKSTEP_ASSIGN_OR_RETURN(const ContextSummary earlier, share_context(communicator, context, typical.gain));
+  const bool has_pixel_statistics = scan_frame_count >= kMinimumScreenedFrameCount;
+  options.keeps_outliers |= !has_pixel_statistics && earlier.frame_count < kMinimumScreenedFrameCount;
   ExcludedPixels excluded;
-  if (!options.keeps_outliers) excluded.defective_indices = find_defective_pixels(typical);
-  for (const uint32_t index : excluded.defective_indices) typical.intensities[index] = kInvalidIntensity;
+  if (has_pixel_statistics && !options.keeps_outliers) {
+    excluded.defective_indices = find_defective_pixels(typical);
+  } else if (earlier.defective_count > 0) {
+    excluded.defective_indices = context->defective_indices;
+    excluded.defective_indices.resize(earlier.defective_count);
+    LOCKSTEP_RETURN_IF_ERROR(communicator.broadcast<uint32_t>(excluded.defective_indices, 0));
+  }
+  if (!typical.intensities.empty()) {
+    for (const uint32_t index : excluded.defective_indices) typical.intensities[index] = kInvalidIntensity;
+  }
 
   const bool scan_has_pattern = has_diffraction_pattern(typical);
   const FrameInspector inspector(std::move(typical));
@@ -129,27 +170,49 @@ Result<ExcludedPixels> screen_input(Communicator& communicator, ScreeningOptions
     LOCKSTEP_ASSIGN_OR_RETURN(distribution, reduce_distribution(communicator, screened));
   }
 
+  if (earlier.frame_count > 0) {
+    for (ScreenedFrame& frame : screened) scale_measurement(earlier.gain_ratio, frame.measurement);
+    LOCKSTEP_ASSIGN_OR_RETURN(distribution,
+                              reduce_distribution(communicator, screened, context->distribution));
+  }
+
   const FrameClassifier classifier(distribution.frames, scan_has_pattern);
   std::vector<uint64_t> sample_indices;
   if (classifier.has_strong_contrast()) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const auto summaries,
+    LOCKSTEP_ASSIGN_OR_RETURN(auto summaries,
                               summarize_frames(frames, screened, classifier, inspector, thread_count));
+    if (context != nullptr) std::ranges::copy(context->used_frames, std::back_inserter(summaries));
     LOCKSTEP_ASSIGN_OR_RETURN(sample_indices, find_sample_frames(communicator, summaries, sums.get_shape()));
   }
+  FrameDistribution beam_frames;
+  std::vector<FrameSummary> used_frames;
   for (size_t index = 0; index < frames.size(); ++index) {
     const uint64_t frame_index = frames[index].view.frame_index;
-    const FrameClass frame_class = std::ranges::binary_search(sample_indices, frame_index)
-                                       ? FrameClass::kRegular
-                                       : classifier.classify_frame(screened[index].measurement);
+    const FrameMeasurement& measurement = screened[index].measurement;
+    const FrameClass measured_class = classifier.classify_frame(measurement);
+    if (measured_class != FrameClass::kDim && measured_class != FrameClass::kBlank)
+      beam_frames.add_frame(measurement);
+    const FrameClass frame_class =
+        std::ranges::binary_search(sample_indices, frame_index) ? FrameClass::kRegular : measured_class;
     if (const auto reason = find_rejection_reason(screened[index], frame_class, options)) {
       input.rejected_frames.push_back({frame_index, std::string(*reason)});
       continue;
     }
+    if (context != nullptr)
+      used_frames.push_back(summarize_frame(frames[index].view, measurement, NAN, FrameClass::kRegular));
     for (const NonzeroPixel spike : screened[index].spikes)
       excluded.outliers.push_back({frame_index, spike.index});
-    frames[index].intensity = screened[index].measurement.valid_total;
+    frames[index].intensity = measurement.valid_total;
     input.frames.push_back(std::move(frames[index]));
   }
+  if (context == nullptr) return excluded;
+
+  LOCKSTEP_ASSIGN_OR_RETURN(const ScanDistribution block, reduce_distribution(communicator, {}, beam_frames));
+  if (communicator.rank() == 0) {
+    context->add_distribution(block.frames);
+    context->defective_indices = excluded.defective_indices;
+  }
+  LOCKSTEP_RETURN_IF_ERROR(context->gather_used_frames(communicator, used_frames));
   return excluded;
 }
 

@@ -4,6 +4,7 @@
 #include "lockstep/collectives.h"
 #include "ptycho/records/parameters.h"
 #include "ptycho/solver/input/rank_input.h"
+#include "ptycho/solver/screening/screening_context.h"
 #include "ptycho/solver/screening/typical_frame.h"
 
 namespace lockstep::ptycho {
@@ -13,11 +14,12 @@ inline constexpr std::string_view kOutlierReason = "outlier";
 /// Collective. Makes the excluded pixels of `input.frames` invalid, and moves "saturated", "blank" and
 /// "outlier" frames to `input.rejected_frames`. The frames of all ranks have `shape`. Each decision depends
 /// only on the set of frames. Returns the scan's defective pixels and the outliers of this rank's used
-/// frames.
+/// frames. With a `context` on every rank, `input` is the next block of a scan, and is added to it.
 Result<ExcludedPixels> screen_input(Communicator& communicator, ScreeningOptions options, FrameShape shape,
-                                    RankInput& input);
+                                    RankInput& input, ScreeningContext* context = nullptr);
 /// The same if the frames have been summed, as for compute_typical_frame. Without any, it does nothing.
 Result<ExcludedPixels> screen_input(Communicator& communicator, ScreeningOptions options,
-                                    const PixelSums& sums, size_t thread_count, RankInput& input);
+                                    const PixelSums& sums, size_t thread_count, RankInput& input,
+                                    ScreeningContext* context = nullptr);
 
 }  // namespace lockstep::ptycho

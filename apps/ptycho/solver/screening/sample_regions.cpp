@@ -86,7 +86,8 @@ class RegionAnalysis {
   double compute_regular_median(float (*get_value)(const FrameSummary&)) const {
     std::vector<float> values;
     for (const FrameSummary& frame : frames_) {
-      if (frame.frame_class == FrameClass::kRegular) values.push_back(get_value(frame));
+      if (frame.frame_class == FrameClass::kRegular && !std::isnan(get_value(frame)))
+        values.push_back(get_value(frame));
     }
     if (values.empty()) return 0;
     const auto middle = values.begin() + std::ssize(values) / 2;

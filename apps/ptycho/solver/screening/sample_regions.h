@@ -13,6 +13,7 @@ struct FrameSummary {
   float total = 0;   ///< As in FrameMeasurement.
   float signal = 0;  ///< As in FrameMeasurement.
   /// The squared Hellinger distance from the typical frame: 0 for a multiple of it, and at most 1.
+  /// NaN for a frame of an earlier block, which had another typical frame.
   float pattern_distance = 0;
   FrameClass frame_class = FrameClass::kRegular;
 };
