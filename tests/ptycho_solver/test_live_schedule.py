@@ -72,6 +72,7 @@ def test_result_has_the_quality_of_the_batch_schedule(
     assert (batch["schedule"], live["schedule"]) == ("batch", "live")
     assert live["window_frames"] < 0.7 * len(scan.frames)
     assert live["frame_counts"] == batch["frame_counts"]
+    assert live["warnings"] == batch["warnings"]
     assert compute_data_error(scan, result_path) < 1.02 * batch["error"]
     assert compute_data_error(scan, result_path) == pytest.approx(live["error"], rel=0.01)
     assert compute_image_error(scan, result_path) < maximum_image_error_ratio * batch_image_error

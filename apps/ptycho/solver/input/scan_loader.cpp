@@ -11,8 +11,6 @@
 namespace lockstep::ptycho {
 namespace {
 
-/// A higher rate of outlier frames indicates a fault of the experiment.
-constexpr uint64_t kFramesPerExpectedOutlier = 20;
 /// No node has more frames than planned, so the rounds lose at most the rest of this fraction to a planned
 /// layout. With fewer used frames, as after an early end, they are divided again.
 constexpr double kMinimumUsedFraction = 0.9;
@@ -24,13 +22,9 @@ Status write_screening_records(Gang& gang, const RankInput& input, ExcludedPixel
   if (gang.rank() != 0) pixels.defective_indices.clear();
   if (pixels != ExcludedPixels{}) records.push_back(encode_excluded_pixels_record(pixels));
   if (input.beam_center) records.push_back(encode_beam_center_output_record(*input.beam_center));
-  if (gang.rank() == 0 &&
-      scan.outlier_count > std::max<uint64_t>(1, scan.frame_count / kFramesPerExpectedOutlier)) {
-    records.push_back(encode_warning_record(fmt::format(
-        "{} frames are far brighter or dimmer than the others and were rejected as outliers; check "
-        "the beam and the exposure, or give --keep-outliers",
-        scan.outlier_count)));
-  }
+  if (const auto warning = make_outlier_warning(scan.outlier_count, scan.frame_count);
+      warning && gang.rank() == 0)
+    records.push_back(encode_warning_record(*warning));
   for (const std::string& record : records) LOCKSTEP_RETURN_IF_ERROR(gang.write_record(to_bytes(record)));
   const bool has_unused_frames = !input.rejected_frames.empty() || input.duplicate_count > 0;
   const FrameList frames{.rejected_frames = input.rejected_frames, .duplicate_count = input.duplicate_count};

@@ -28,8 +28,11 @@ std::vector<BatchSection> select_rank_sections(std::vector<BatchSection> section
 }
 
 Result<BlockCounts> count_frames(Communicator& communicator, const RankInput& input) {
+  const auto outlier_count = static_cast<uint64_t>(
+      std::ranges::count(input.rejected_frames, kOutlierReason, &RejectedFrame::reason));
   return reduce_fields<uint64_t>(
-      communicator, BlockCounts{input.frames.size(), input.rejected_frames.size(), input.duplicate_count},
+      communicator,
+      BlockCounts{input.frames.size(), input.rejected_frames.size(), input.duplicate_count, outlier_count},
       Reduction::kSum);
 }
 

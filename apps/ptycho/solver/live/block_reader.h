@@ -17,11 +17,13 @@ struct BlockCounts {
   uint64_t used_count = 0;
   uint64_t rejected_count = 0;
   uint64_t duplicate_count = 0;
+  uint64_t outlier_count = 0;  ///< Of the rejected frames.
 
   void add_counts(const BlockCounts& other) {
     used_count += other.used_count;
     rejected_count += other.rejected_count;
     duplicate_count += other.duplicate_count;
+    outlier_count += other.outlier_count;
   }
 };
 

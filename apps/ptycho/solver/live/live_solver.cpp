@@ -5,6 +5,7 @@
 #include "ptycho/solver/live/first_window.h"
 #include "ptycho/solver/live/window_transfer.h"
 #include "ptycho/solver/model/exposure_check.h"
+#include "ptycho/solver/screening/input_screening.h"
 #include "ptycho/solver/solver_output.h"
 
 namespace lockstep::ptycho {
@@ -44,6 +45,7 @@ class LiveSolver {
   Status solve_window(uint32_t round_count);
   Status retire_older_block(const Window* window, const ErrorScale& error_scale);
   Status save_checkpoint();
+  Status write_screening_warnings();
   Status write_summary() const;
 
   LiveContext context_;
@@ -200,14 +202,22 @@ Status LiveSolver::finish_scan() {
     LOCKSTEP_RETURN_IF_ERROR(enter_next_block());
     LOCKSTEP_RETURN_IF_ERROR(solve_window((context_.parameters.round_count + 1) / 2));
   }
+  LOCKSTEP_RETURN_IF_ERROR(write_screening_warnings());
+  if (gang_.rank() == 0) LOCKSTEP_RETURN_IF_ERROR(write_summary());
+  gang_.end_phase("output");
+  return {};
+}
+
+Status LiveSolver::write_screening_warnings() {
+  const BlockCounts& counts = state_.cursor.counts;
+  if (const auto warning = make_outlier_warning(counts.outlier_count, counts.used_count))
+    LOCKSTEP_RETURN_IF_ERROR(write_warning(*warning));
   if (!context_.parameters.screening.keeps_outliers &&
       context_.reader.get_screening_context().has_used_dim_frames()) {
     LOCKSTEP_RETURN_IF_ERROR(
         write_warning("frames with a much weaker beam were used before the later frames could identify them "
                       "as outliers, so the image may be wrong. Reconstruct the scan with --schedule batch"));
   }
-  if (gang_.rank() == 0) LOCKSTEP_RETURN_IF_ERROR(write_summary());
-  gang_.end_phase("output");
   return {};
 }
 

@@ -13,6 +13,8 @@ namespace {
 constexpr double kCommonSpikeRatio = 8;
 /// A frame with more outlier pixels is an outlier as a whole.
 constexpr size_t kMaximumOutlierPixelCount = 100;
+/// A higher rate of outlier frames indicates a fault of the experiment.
+constexpr uint64_t kFramesPerExpectedOutlier = 20;
 
 struct ScanDistribution {
   FrameDistribution frames;
@@ -113,6 +115,14 @@ std::optional<std::string_view> find_rejection_reason(const ScreenedFrame& scree
 }
 
 }  // namespace
+
+std::optional<std::string> make_outlier_warning(uint64_t outlier_count, uint64_t used_count) {
+  if (outlier_count <= std::max<uint64_t>(1, used_count / kFramesPerExpectedOutlier)) return std::nullopt;
+  return fmt::format(
+      "{} frames are far brighter or dimmer than the others and were rejected as outliers; check "
+      "the beam and the exposure, or give --keep-outliers",
+      outlier_count);
+}
 
 Result<ExcludedPixels> screen_input(Communicator& communicator, ScreeningOptions options, FrameShape shape,
                                     RankInput& input, ScreeningContext* context) {

@@ -11,6 +11,9 @@ namespace lockstep::ptycho {
 
 inline constexpr std::string_view kOutlierReason = "outlier";
 
+/// Returns nothing if a scan with `used_count` frames can be expected to have `outlier_count` outliers.
+std::optional<std::string> make_outlier_warning(uint64_t outlier_count, uint64_t used_count);
+
 /// Collective. Makes the excluded pixels of `input.frames` invalid, and moves "saturated", "blank" and
 /// "outlier" frames to `input.rejected_frames`. The frames of all ranks have `shape`. Each decision depends
 /// only on the set of frames. Returns the scan's defective pixels and the outliers of this rank's used
