@@ -210,7 +210,13 @@ class WorkloadRun {
     // The frames of a gateway that was unreachable lead to another version of the image.
     ProgressLine progress;
     for (bool has_new_version = true; has_new_version;) {
-      LOCKSTEP_ASSIGN_OR_RETURN(scan.result, wait_for_image(std::exchange(recorder, {}), scan));
+      Result<ScanResult> result = wait_for_image(std::exchange(recorder, {}), scan);
+      if (result.status().code() == ErrorCode::kDefectiveNode) {
+        LOCKSTEP_ASSIGN_OR_RETURN(const bool has_next_job,
+                                  wait_for_next_job(client_, scan.stored, result.status(), progress));
+        if (has_next_job) continue;
+      }
+      LOCKSTEP_ASSIGN_OR_RETURN(scan.result, std::move(result));
       LOCKSTEP_ASSIGN_OR_RETURN(has_new_version,
                                 wait_for_next_version(client_, scan.stored, scan.result->solution, progress,
                                                       options_.recovery_timeout));

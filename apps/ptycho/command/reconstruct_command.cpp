@@ -196,17 +196,9 @@ Result<ScanResult> wait_for_live_result(Client& client, ScanStatus& scan, Progre
     LOCKSTEP_ASSIGN_OR_RETURN(const SubmittedScan submitted, read_submitted_scan(client, scan));
     Result<ScanResult> result = wait_for_scan_result(client, submitted, progress);
     if (result.ok() || !check_interruption().ok()) return result;
-    // The controller records any other cause before it ends a job.
-    const bool has_defect = result.status().code() == ErrorCode::kDefectiveNode;
-    bool has_new_job = false;
-    if (has_defect) progress.print_message(result.status().message());
-    LOCKSTEP_RETURN_IF_ERROR(wait_until([&]() -> Result<bool> {
-      LOCKSTEP_ASSIGN_OR_RETURN(const bool is_running, is_job_active(client, scan.options_job_id));
-      LOCKSTEP_ASSIGN_OR_RETURN(scan, read_scan_status(client, scan.name));
-      has_new_job = has_defect && scan.is_submitted() && scan.job_id != submitted.job_id;
-      return has_new_job || !has_defect || !is_running || !scan.error.empty();
-    }));
-    if (!has_new_job && scan.error.empty()) return result;
+    LOCKSTEP_ASSIGN_OR_RETURN(const bool has_next_job,
+                              wait_for_next_job(client, scan, result.status(), progress));
+    if (!has_next_job && scan.error.empty()) return result;
   }
   return make_input_error("{}", scan.error);
 }

@@ -186,6 +186,21 @@ Result<bool> wait_for_next_version(Client& client, ScanStatus& scan, const Solve
   return scan.version > version;
 }
 
+Result<bool> wait_for_next_job(Client& client, ScanStatus& scan, const Status& job_error,
+                               ProgressLine& progress) {
+  // The controller records any other cause before it ends a job.
+  const bool has_defect = job_error.code() == ErrorCode::kDefectiveNode;
+  if (has_defect) progress.print_message(job_error.message());
+  const JobId failed_job_id = scan.job_id;
+  const auto has_next_job = [&] { return has_defect && scan.is_submitted() && scan.job_id != failed_job_id; };
+  LOCKSTEP_RETURN_IF_ERROR(wait_until([&]() -> Result<bool> {
+    LOCKSTEP_ASSIGN_OR_RETURN(const bool is_running, is_job_active(client, scan.options_job_id));
+    LOCKSTEP_ASSIGN_OR_RETURN(scan, read_scan_status(client, scan.name));
+    return has_next_job() || !has_defect || !is_running || !scan.error.empty();
+  }));
+  return has_next_job();
+}
+
 void delete_live_pipeline(Client& client, const std::string& name) {
   const Result<PipelineState> state = PipelineStore(client, name).read_state();
   if (!state.ok()) return;

@@ -22,6 +22,11 @@ Result<LiveScan> receive_live_scan(Client& client, PipelineOptions options);
 Result<bool> wait_for_next_version(Client& client, ScanStatus& scan, const SolverResult& result,
                                    ProgressLine& progress, Duration timeout = kNextVersionTimeout);
 
+/// Follows the failure of the scan's job with `job_error`, and reads `scan` again. Returns whether it has
+/// another job, because that one found a defective node.
+Result<bool> wait_for_next_job(Client& client, ScanStatus& scan, const Status& job_error,
+                               ProgressLine& progress);
+
 /// Deletes the state of that pipeline, but not its scan, if its services end within a few seconds. Call it
 /// after the scan's job has ended.
 void delete_live_pipeline(Client& client, const std::string& name);
