@@ -30,19 +30,22 @@ Shares keep their numbers through all attempts, so faults do not use up the hold
 
 ## The rest of the retry
 
-Times on 100 machines, from the retry's launch. Each column is one run. The last two had 40 ms rounds and machines with 23% to 35% of their CPU time.
+Times on 92 to 100 machines, from the retry's launch. Each column is one run. The last three had rounds of 30 to 40 ms and machines with 23% to 35% of their CPU time, and the last one is from another cluster.
 
-| Ends, in ms, on the median node; on the last | Before, killed rank | Killed rank | Stopped machine |
-|---|---|---|---|
-| The engine's broadcasts | 179; 311 | 80; 168 | 77; 112 |
-| The nodes know each other's shares | | 174; 197 | 128; 145 |
-| Frames are decoded | 813; 1,031 | 208; 432 | 161; 319, and 504 on a new node |
-| The checkpoint is restored | 1,117; 1,216 | 593; 683 | 461; 572 |
-| The first round starts | 1,294 | 724 | 549 |
+| Ends, in ms, on the median node; on the last | Before, killed rank | Killed rank | Stopped machine | The same, with known speeds |
+|---|---|---|---|---|
+| The engine's broadcasts | 179; 311 | 80; 168 | 77; 112 | 59; 101 |
+| The nodes know each other's shares | | 174; 197 | 128; 145 | 113; 129 |
+| Frames are decoded | 813; 1,031 | 208; 432 | 161; 319, and 504 on a new node | 144; 282 |
+| The checkpoint is restored | 1,117; 1,216 | 593; 683 | 461; 572 | 375; 410 |
+| The first round starts | 1,294 | 724 | 549 | 448 |
 
-- **The probe's state left the shared state.** The engine broadcast its 2.6 MB before the function could start. It is now an array, which one node reads and a dense sum distributes, while another rank restores the object.
+In the last run, the scan took 13.6 s against 10.8 s in one without a fault. The timeline shows 1.5 s of that: 1 s until the fence and 0.5 s until the first round. The rest is the repeated rounds and the variation between scans.
+
+'s state left the shared state.** The engine broadcast its 2.6 MB before the function could start. It is now an array, which one node reads and a dense sum distributes, while another rank restores the object.
   That sum does not wait for a joining node.
-- **A retry knew no speeds.** Every step above waited for a starved machine, and the first ten rounds took 70 ms. The checkpoint now has the speeds, and the balancer applies them before the first round.
+- **A retry knew no speeds.** Every step above waited for a starved machine, and the first rounds of the killed rank's retry took 70 ms. The checkpoint now has the speeds, and the balancer applies them before the first round.
+- **Decoding preceded the restore**, which then waited up to 0.13 s for machines that were slow, but not slow enough to follow. Now the other ranks decode while two restore. That was not timed on machines.
 - Keeping each node's own copy of the probe's state would save the sum, but costs every node 2.6 MB of copies at every checkpoint.
 
 ## What stands in the way

@@ -65,6 +65,8 @@ Result<std::optional<StartingPoint>> reconstruct_scan(Gang& gang, SolverInput& i
   LOCKSTEP_RETURN_IF_ERROR(start.is_restored
                                ? restore_checkpoint(gang, state, reconstruction)
                                : reconstruction.start_from_probe(std::move(start.probe), has_all_modes));
+  // The other ranks get here while two wait for the checkpoint.
+  input.frames.decode_deferred_frames();
   bind_to_node_core(gang.communicator());
   LOCKSTEP_RETURN_IF_ERROR(input.wait_for_statistics());
   if (!std::exchange(input.is_retained, true) && input.parameters.checkpoint_interval > 0)

@@ -21,6 +21,15 @@ void exclude_pixels(const NodeFrames& frames, const HeldRecords& held, size_t in
       invalidate_pixel, &OutlierPixel::pixel_index);
 }
 
+/// The frame's first owner has decoded the same record.
+void decode_valid_record(const NodeFrames& frames, size_t index) {
+  const HeldRecords& held = *frames.held_records;
+  LOCKSTEP_CHECK(
+      decode_frame(held.records[index], held.pixel_order, frames.scan.pixel_type, frames.get_pixels(index))
+          .ok());
+  exclude_pixels(frames, held, index);
+}
+
 }  // namespace
 
 Status decode_frame(const InputRecord& frame, std::span<const uint32_t> pixel_order, PixelType type,
@@ -34,10 +43,13 @@ Status decode_frame(const InputRecord& frame, std::span<const uint32_t> pixel_or
 
 void NodeFrames::decode_borrowed_frame(size_t index) const {
   held_records->is_decoded[index - positions.size()] = true;
-  // The frame's owner has decoded the same record.
-  LOCKSTEP_CHECK(
-      decode_frame(get_record(index), held_records->pixel_order, scan.pixel_type, get_pixels(index)).ok());
-  exclude_pixels(*this, *held_records, index);
+  decode_valid_record(*this, index);
+}
+
+void NodeFrames::decode_deferred_frames() const {
+  if (!held_records->next_deferred_index) return;
+  for (size_t index = 0; (index = held_records->next_deferred_index->fetch_add(1)) < positions.size();)
+    decode_valid_record(*this, index);
 }
 
 Result<NodeFrames> make_node_frames(Communicator& communicator, const ScanSummary& scan,
@@ -64,6 +76,7 @@ Result<NodeFrames> make_node_frames(Communicator& communicator, const ScanSummar
   allocator.add_array(frames.frame_indices, held_count);
   allocator.add_array(frames.item_ids, held_count);
   allocator.add_array(held.is_decoded, frames.borrowed_count);
+  if (share.defers_decoding) allocator.add_value(held.next_deferred_index);
   allocator.add_array(frames.pixels, keeps_slots ? 0 : held_count * frames.get_frame_size_bytes());
   LOCKSTEP_ASSIGN_OR_RETURN(frames.buffer, allocator.allocate_arrays(communicator));
   if (keeps_slots) frames.pixels = (held.pixel_buffer = share.decoded.buffer).bytes();
@@ -73,13 +86,14 @@ Result<NodeFrames> make_node_frames(Communicator& communicator, const ScanSummar
   for (size_t index = communicator.local_rank(); index < held_count;
        index += communicator.local_rank_count()) {
     const auto& [item_id, is_own, frame, slot] = share.frames[index];
-    if (is_own && !keeps_slots) {
+    if (is_own && !keeps_slots && !share.defers_decoding) {
       LOCKSTEP_RETURN_IF_ERROR(
           decode_frame(frame, frames.held_records->pixel_order, scan.pixel_type, frames.get_pixels(index)));
     }
     if (!is_own && keeps_slots && slot < share.decoded.first_pending_slot)
       frames.held_records->is_decoded[index - frames.positions.size()] = true;
-    if (frames.is_decoded(index)) exclude_pixels(frames, *frames.held_records, index);
+    if (frames.is_decoded(index) && !share.defers_decoding)
+      exclude_pixels(frames, *frames.held_records, index);
     frames.get_held_positions()[index] = {frame.position.row - scan.origin.row,
                                           frame.position.column - scan.origin.column};
     frames.frame_indices[index] = frame.frame_index;

@@ -1,6 +1,8 @@
 // A node's frames, decoded into its shared memory.
 #pragma once
 
+#include <atomic>
+
 #include "lockstep/collectives.h"
 #include "lockstep/gang.h"
 #include "ptycho/records/output_records.h"
@@ -17,7 +19,9 @@ struct HeldRecords {
   std::vector<InputRecord> records;  ///< Into `buffer`.
   SharedBuffer buffer;
   std::vector<uint32_t> pixel_order;
-  std::span<bool> is_decoded;   ///< For each borrowed frame. In NodeFrames::buffer.
+  std::span<bool> is_decoded;  ///< For each borrowed frame. In NodeFrames::buffer.
+  /// The next own frame to decode, in the same buffer. Null unless NodeShare::defers_decoding.
+  std::atomic<size_t>* next_deferred_index = nullptr;
   std::vector<uint32_t> slots;  ///< The index of each frame in NodeFrames::pixels.
   SharedBuffer pixel_buffer;    ///< Holds those pixels, unless NodeFrames::buffer does.
 };
@@ -56,6 +60,8 @@ struct NodeFrames {
   }
   /// Requires that the frame is not decoded, and that no other rank uses it.
   void decode_borrowed_frame(size_t index) const;
+  /// The node's ranks divide these frames as they call it. The pixels are valid after their next barrier.
+  void decode_deferred_frames() const;
 };
 
 /// Collective over the node, and involves no other node. Decodes the own frames of `share`.

@@ -36,6 +36,8 @@ struct NodeShare {
   /// Equal on all nodes: a guess at the speed of each with one probe mode. Empty unless a machine was
   /// starved.
   std::vector<SpeedReport> initial_speeds;
+  /// Leaves the own frames to NodeFrames::decode_deferred_frames. Only without `decoded`.
+  bool defers_decoding = false;
 };
 
 }  // namespace lockstep::ptycho

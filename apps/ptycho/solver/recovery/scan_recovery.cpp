@@ -134,7 +134,7 @@ Result<RetainedShare> receive_share(Gang& gang, std::optional<ShareTransfers>& t
 /// Collective over the node. `share` is empty for a node without one.
 Result<NodeFrames> open_share(Communicator& communicator, const ScanLayout& layout,
                               const ShareAssignment& assignment, const RetainedShare& share) {
-  NodeShare node_share{.excluded_pixels = layout.excluded_pixels};
+  NodeShare node_share{.excluded_pixels = layout.excluded_pixels, .defers_decoding = true};
   NodeArrayAllocator allocator;
   allocator.add_array(node_share.groups, assignment.groups.size());
   LOCKSTEP_ASSIGN_OR_RETURN(node_share.group_buffer, allocator.allocate_arrays(communicator));

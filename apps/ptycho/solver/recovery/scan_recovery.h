@@ -7,7 +7,7 @@
 namespace lockstep::ptycho {
 
 struct ResumedScan {
-  LoadedScan loaded;
+  LoadedScan loaded;  ///< Its frames need decode_deferred_frames.
   FrameStatistics statistics;
   KnownLayout layout;
   /// On each node's first rank. It may still be sending frames to joining nodes, so flush it before the end.
