@@ -19,8 +19,9 @@ def test_stream_gives_the_image_of_the_file(
     shared_cluster, start_reconstruction, expected_image, result_path, simulator_arguments, settings
 ):
     address = start_simulator(shared_cluster, *SMALL_SCAN_ARGUMENTS, *simulator_arguments)
-    wait_for_report(start_reconstruction(address, **settings))
-    assert read_image(result_path) == expected_image
+    report = wait_for_report(start_reconstruction(address, **settings))
+    assert report["frame_counts"]["used"] == 100, report
+    assert read_image(result_path) == expected_image, report
 
 
 def test_cropped_scan_is_smaller_than_the_whole_scan(shared_cluster, start_detector, start_reconstruction):
