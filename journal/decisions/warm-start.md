@@ -47,15 +47,22 @@ Only a node's first rank reads. It uses threads for a backlog, as with a stored 
 On 100 machines, of which 16% were starved, the second version still needed 2.4 and 3.1 s. A raster sends the whole data rate, four times, to the nodes of the current rows: each must read 25 MB from 35 batches within 2 s.
 I had counted a read as two round trips. It took 20 ms on a healthy machine and 100 ms on a starved one, and the reads were sequential, so the last rows' nodes finished up to 2.2 s late. Up to 15 reads are now in flight.
 
-From the last read to the first round, those runs took 0.61 and 0.70 s. Each step waits for the slowest machine:
+With that, three scans on another cluster of 100 machines reached the first round after 0.69, 0.72 and 0.94 s; the last had three probe modes. Each step waits for the slowest machine:
 
-| Step | ms |
+| Step | ms, one mode |
 |---|---|
-| The typical frame's sum | 40 to 45 |
-| The distribution of the frames' totals | 55 |
-| Used frames, totals and extents | 50 to 75 |
-| Shares, statistics and the region's plan | 115 to 130 |
-| Arrays, the copy for retained memory, the first weights and their maximum | 330 to 400 |
+| Until the gang has its slots | 70 to 120 |
+| The last reads, and the typical frame's sum | 160 to 370 |
+| The distribution of the frames' totals | 30 to 35 |
+| Used frames, totals and extents | 30 to 35 |
+| Shares, statistics and the region's plan | 90 to 95 |
+| Arrays, the copy for retained memory, the first weights and their maximum | 120 to 240 |
+
+In the second step all nodes of the last rows waited 140 ms for one read. I attribute it to the last full segment, which ended 180 ms before the scan: its output is read about five times over, and it holds back the
+batches after it. The tail's segments now end 700, 385, 210, 115 and 65 ms before the scan. That is not measured by itself.
+
+From the last round to the image these scans took 0.57 and 0.63 s with one mode: 0.1 s for the final error and the checks, 0.19 and 0.27 s until the output was replicated and committed, and 0.26 s for the client's read of 16 MB. The check of the probe's
+curvature held all nodes for 35 ms, and 15 to 20 ms once it measured each ray only once.
 
 ## Starved machines
 
@@ -81,3 +88,14 @@ A scan whose reservation does not fit is therefore exchanged after its end. Borr
 - The gang waits for a slow node's borrowed frames too. It could leave those groups instead.
 - A node connects to a filter's worker when it first reads from it. Above 256 test machines a first packet can take seconds, which has not been measured with this code.
 - Without a known beam centre, the filter waits for the whole scan.
+- At full size the client alone needs 0.39 s for 64 MB, so 0.6 s to the image needs a read that overlaps the replication and the commit.
+- A queued scan of a pipeline still waits for the seal of its probe stream. That no longer starts the gang, but it holds back the slots for `concurrent_scans`, which the scheduler does not know.
+
+## Not built: versions that refer to blocks
+
+A later version of a scan copies the previous version's frames through the controller. Two forms would avoid that.
+
+| Form | Obstacle |
+|---|---|
+| The catalog appends a sealed stream's parts to an open one | A block's writer is its dataset. The verification after a restore and the adoption of a compaction's index assume that, so this needs its own fault tests |
+| A version stores only its late frames, and readers follow the chain | A task stage reads one stream, so the solver, the beam search, the export and the archive would each need several inputs, and the stored scan a new format version |

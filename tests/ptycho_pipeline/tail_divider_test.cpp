@@ -18,8 +18,12 @@ std::vector<uint64_t> list_segment_ends(uint64_t announced_frame_count) {
   return frame_indices;
 }
 
-TEST(TailDividerTest, EndsTwoSegmentsShortlyBeforeTheLastAnnouncedFrame) {
-  EXPECT_THAT(list_segment_ends(10'000), testing::ElementsAre(8203, 9403));
+TEST(TailDividerTest, EndsEverShorterSegmentsBeforeTheLastAnnouncedFrame) {
+  std::vector<double> remaining_seconds;
+  for (const uint64_t index : list_segment_ends(10'000))
+    remaining_seconds.push_back(1 - 1e-4 * static_cast<double>(index));
+  EXPECT_THAT(remaining_seconds,
+              testing::Pointwise(testing::DoubleNear(0.002), {0.7, 0.385, 0.211, 0.116, 0.063}));
 }
 
 TEST(TailDividerTest, EndsNoSegmentIfTheEndIsUnknownOrFar) {

@@ -29,7 +29,8 @@ constexpr double kMaximumUnexplainedFraction = 0.2;
 std::vector<uint32_t> select_pixels(const NodeFrames& frames) {
   const auto [height, width] = frames.scan.frame_shape;
   const std::vector<uint32_t> order =
-      make_frame_kernel(frames.kernel_kind, {height, width}, 1)->make_pixel_order();
+      frames.held_records ? frames.held_records->pixel_order
+                          : make_frame_kernel(frames.kernel_kind, {height, width}, 1)->make_pixel_order();
   const uint32_t row_step = (height + kSampledSide - 1) / kSampledSide;
   const uint32_t column_step = (width + kSampledSide - 1) / kSampledSide;
   std::vector<uint32_t> indices;
