@@ -122,6 +122,18 @@ def test_sliding_window_finds_its_arrays_after_their_batches_are_consumed(start_
         assert batches.map_gang(slide_window, 2, is_batched=True).collect() == [(3, [[2, 9], [1, 8]])] * 2
 
 
+def test_rank_opens_more_batches_than_it_may_read_at_once_and_abandons_some(shared_cluster):
+    def read_in_reverse(gang, _):
+        for _ in range(3):
+            readers = [gang.read_batch(index, [0]) for index in range(20)]
+            yield [list(reader) for reader in readers[::-4]]
+
+    with connect_test_module(shared_cluster, __name__) as client:
+        numbers = client.parallelize(range(20), 20).map(abs)
+        expected = [[[19], [15], [11], [7], [3]]] * 3
+        assert numbers.map_gang(read_in_reverse, 1, is_batched=True).collect() == expected
+
+
 def test_function_iterates_over_its_share_of_all_batches(shared_cluster):
     with connect_test_module(shared_cluster, __name__) as client:
         numbers = client.parallelize(range(12), 6).map(abs)
