@@ -21,6 +21,7 @@ constexpr int kTicksPerHeartbeat = 10;
 constexpr int kTicksPerCheckpoint = 7;
 /// Asio handles up to this many ready sockets before the posted call of take_effects.
 constexpr size_t kBatchMessageCount = 128;
+constexpr char kSavedName[] = "output";
 constexpr ConnectionId kClientConnectionId{UINT64_MAX};
 
 struct Options {
@@ -28,6 +29,7 @@ struct Options {
   uint32_t task_count = 1'000'000;
   uint32_t partition_count = 0;
   bool is_output = false;
+  bool is_saved = false;
   uint32_t gang_node_count = 0;
   double limit_seconds = 0.1;
 };
@@ -84,6 +86,12 @@ class StepBenchmark {
     if (options_.is_output) read_output();
     proto::ClientRequest request;
     request.mutable_delete_job_output()->set_job_id(job_->job_id());
+    if (options_.is_saved) {
+      storage::wire::CatalogRequest deletion;
+      deletion.set_dataset_name(kSavedName);
+      deletion.set_delete_dataset(true);
+      request.mutable_storage()->set_body(deletion.SerializeAsString());
+    }
     send_request(request);
     run_phase("deletion", [&] {
       return std::ranges::count(workers_, 0, &InstantWorker::get_replica_count) == std::ssize(workers_);
@@ -96,9 +104,9 @@ class StepBenchmark {
     request.mutable_get_output()->set_job_id(job_->job_id());
     request.mutable_get_output()->set_stage_index(options_.partition_count > 0 ? 1 : 0);
     do {
-      request.mutable_get_output()->set_first_task_index(next_task_index_);
+      request.mutable_get_output()->set_cursor(next_cursor_);
       send_request(request);
-    } while (next_task_index_ != 0);
+    } while (next_cursor_ != 0);
     std::ranges::sort(output_writer_ids_);
     for (const bool holds_lease : {true, true, false}) {
       storage::wire::CatalogRequest renewal;
@@ -157,6 +165,7 @@ class StepBenchmark {
       stage->set_process_count(options_.gang_node_count * kSlotCount);
     }
     stage->set_is_output(options_.is_output);
+    if (options_.is_saved) stage->set_saved_name(kSavedName);
     send_request(request);
   }
 
@@ -214,7 +223,7 @@ class StepBenchmark {
       proto::ClientResponse response;
       LOCKSTEP_CHECK(response.ParseFromString(frame.bytes) && response.error().code() == 0);
       if (response.has_job()) job_ = response.job();
-      if (response.has_manifest()) next_task_index_ = response.next_task_index();
+      if (response.has_manifest()) next_cursor_ = response.next_cursor();
       for (const proto::Part& part : response.manifest().parts())
         output_writer_ids_.push_back(part.block().id().writer_id());
       return;
@@ -234,7 +243,7 @@ class StepBenchmark {
   size_t finished_count_ = 0;
   uint32_t silent_worker_count_ = 0;
   std::optional<proto::JobInfo> job_;
-  uint32_t next_task_index_ = 0;
+  uint32_t next_cursor_ = 0;
   std::vector<uint64_t> output_writer_ids_;
   size_t tick_count_ = 0;
   double cpu_seconds_ = 0;
@@ -256,6 +265,7 @@ int main(int argument_count, char** arguments) {
   application.add_option("--partitions", options.partition_count, "Adds a shuffle to this many tasks")
       ->check(CLI::Range(0, 1'000'000));
   application.add_flag("--output", options.is_output, "The last stage is replicated output of the job");
+  application.add_flag("--save", options.is_saved, "That output also has a name")->needs("--output");
   application.add_option("--gang-nodes", options.gang_node_count, "Runs a gang on this many workers instead")
       ->excludes("--tasks", "--partitions");
   application.add_option("--limit-seconds", options.limit_seconds, "A longer step fails the benchmark");

@@ -15,6 +15,7 @@
 #include "common/process_bound.h"
 #include "common/random.h"
 #include "common/thread.h"
+#include "storage/format/manifest_pages.h"
 
 namespace lockstep {
 namespace {
@@ -165,20 +166,14 @@ class ClusterClient final : public Client, public ProcessBound<ClusterClient> {
     proto::ClientRequest request;
     request.mutable_get_output()->set_job_id(job_id.value);
     request.mutable_get_output()->set_stage_index(stage_index.value);
-    proto::Manifest manifest;
-    std::map<uint32_t, proto::WorkerAddress> workers;
-    uint32_t task_index = 0;
+    storage::ManifestAssembler assembler;
+    request.mutable_get_output()->set_cursor(0);
     do {
-      request.mutable_get_output()->set_first_task_index(task_index);
       LOCKSTEP_ASSIGN_OR_RETURN(proto::ClientResponse response, call_coordinator(request));
-      proto::Manifest& page = *response.mutable_manifest();
-      for (const proto::WorkerAddress& worker : page.workers()) workers[worker.worker_id()] = worker;
-      page.clear_workers();
-      task_index == 0 ? manifest.Swap(&page) : manifest.MergeFrom(page);
-      task_index = response.next_task_index();
-    } while (task_index != 0);
-    for (auto& [worker_id, worker] : workers) *manifest.add_workers() = std::move(worker);
-    return prefetcher_->open_manifest({job_id, stage_index.value}, std::move(manifest));
+      assembler.add_page(std::move(*response.mutable_manifest()));
+      request.mutable_get_output()->set_cursor(response.next_cursor());
+    } while (request.get_output().cursor() != 0);
+    return prefetcher_->open_manifest({job_id, stage_index.value}, assembler.take_manifest());
   }
 
   Status prepare_output(JobId job_id, StageIndex stage_index) override {

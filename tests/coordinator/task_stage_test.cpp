@@ -107,7 +107,10 @@ class PagedOutputTest : public testing::Test {
   static constexpr size_t kTaskCount = 8400;  // Their pages exceed one transaction.
 
   /// No commit has begun when it returns.
-  PagedOutputTest() {
+  explicit PagedOutputTest(const std::string& saved_name = "") {
+    proto::JobSpec spec = make_job({{.process_count = kTaskCount, .is_output = true}});
+    spec.mutable_stages(0)->set_saved_name(saved_name);
+    job_id_ = *cluster_.submit_job(spec);
     const std::vector<RunningTask> tasks = cluster_.list_tasks(0);
     for (const RunningTask& task : std::span(tasks).subspan(1)) finish_task(task);
   }
@@ -123,7 +126,7 @@ class PagedOutputTest : public testing::Test {
   void expect_whole_output() {
     proto::ClientRequest request;
     request.mutable_get_output()->set_job_id(job_id_);
-    request.mutable_get_output()->set_first_task_index(0);
+    request.mutable_get_output()->set_cursor(0);
     uint64_t part_count = 0;
     do {
       const proto::ClientResponse response = cluster_.execute_request(request).value();
@@ -133,15 +136,19 @@ class PagedOutputTest : public testing::Test {
         ASSERT_THAT(part.section_keys(), ElementsAre(part_count++));
         ASSERT_EQ(part.block().worker_ids_size(), 3);
       }
-      request.mutable_get_output()->set_first_task_index(response.next_task_index());
-    } while (request.get_output().first_task_index() != 0);
+      request.mutable_get_output()->set_cursor(response.next_cursor());
+    } while (request.get_output().cursor() != 0);
     EXPECT_EQ(part_count, kTaskCount);
     // A client of an earlier release asks for no pages.
     EXPECT_EQ(cluster_.get_output(job_id_, 0)->parts_size(), kTaskCount);
   }
 
-  ScriptedCluster cluster_{4, kTaskCount / 4, {.job_retention = {.duration = 100s, .minimum_duration = 0s}}};
-  uint64_t job_id_ = *cluster_.submit_job(make_job({{.process_count = kTaskCount, .is_output = true}}));
+  // A dataset that may yet be compacted is not read in pages.
+  ScriptedCluster cluster_{
+      4,
+      kTaskCount / 4,
+      {.compaction_bytes_per_second = 0, .job_retention = {.duration = 100s, .minimum_duration = 0s}}};
+  uint64_t job_id_ = 0;
 };
 
 TEST_F(PagedOutputTest, OutlastsFailoversUntilTheJobExpires) {
@@ -173,6 +180,30 @@ TEST_F(PagedOutputTest, IsInvisibleUntilTheNextLeaderHasFinishedAnInterruptedCom
   cluster_.advance_time(12s);
   EXPECT_EQ(count_stage_keys(), 0);
   EXPECT_EQ(cluster_.count_replicas(), 0);
+}
+
+class PagedSaveTest : public PagedOutputTest {
+ protected:
+  PagedSaveTest() : PagedOutputTest("saved") {
+    cluster_.hold_transactions(true);
+    finish_task(cluster_.list_tasks(0).at(0));
+  }
+
+  size_t count_dataset_keys() {
+    return cluster_.get_database().read_prefix("storage/datasets/").entries.size();
+  }
+};
+
+TEST_F(PagedSaveTest, IsRepeatedAfterAFailoverAndReadInPages) {
+  while (count_dataset_keys() == 0) cluster_.execute_held_transaction();
+  ASSERT_OK(cluster_.fail_over());
+  cluster_.advance_time(12s);
+  EXPECT_EQ(cluster_.get_job(job_id_).state(), proto::JOB_STATE_SUCCEEDED);
+  EXPECT_EQ(count_stage_keys(), 0);
+  expect_whole_output();
+  expect_whole_output();  // From the parsed manifest.
+  ASSERT_OK(cluster_.fail_over());
+  expect_whole_output();
 }
 
 TEST(SharedInputTest, WorkerReceivesAShuffleWithSectionTablesOnceAndAgainAfterItsRecomputation) {

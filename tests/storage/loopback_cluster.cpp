@@ -109,10 +109,15 @@ void LoopbackCluster::cut_off_worker(uint32_t worker_id) {
 
 std::promise<void> LoopbackCluster::hang_disk(uint32_t worker_id) {
   std::promise<void> release;
+  const auto started = std::make_shared<std::promise<void>>();
+  const std::future<void> start = started->get_future();
   run_on_loop(loop_, [&] {
-    workers_.at(worker_id).service->run_on_disk_thread(
-        [future = release.get_future().share()] { future.wait(); });
+    workers_.at(worker_id).service->run_on_disk_thread([started, future = release.get_future().share()] {
+      started->set_value();
+      future.wait();
+    });
   });
+  start.wait();  // An append would overtake a task that has not started.
   return release;
 }
 

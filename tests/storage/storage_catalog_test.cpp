@@ -244,6 +244,20 @@ TEST_F(StorageCatalogTest, LeaseOfVeryManyWritersProtectsEachUntilItsRelease) {
   EXPECT_THAT(deleting_worker_ids_, ElementsAre(1));
 }
 
+TEST_F(StorageCatalogTest, UnfinishedSaveIsInvisibleAndLeavesNothing) {
+  for (const bool fails_over : {false, true}) {
+    ASSERT_OK(catalog_->append_saved_parts(1, "alice", make_manifest({1}), {}));
+    advance_time(1s);
+    EXPECT_EQ(database_.read_prefix("storage/datasets/").entries.size(), 1);
+    fails_over ? fail_over_catalog() : catalog_->abandon_save(1);
+    report_replica(1);
+    advance_time(11s);
+    EXPECT_THAT(database_.read_prefix("storage/datasets/").entries, ElementsAre());
+    EXPECT_THAT(std::exchange(deleting_worker_ids_, {}), ElementsAre(1));
+    report_replica(1, wire::REPLICA_STATE_ABSENT);
+  }
+}
+
 TEST_F(StorageCatalogTest, PauseOfTheLeaderExpiresNoLease) {
   renew_session(1, {kKey.writer_id});
   report_replica(1);

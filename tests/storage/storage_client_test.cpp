@@ -1,3 +1,5 @@
+#include "common/checksum.h"
+#include "common/record_format.h"
 #include "storage/loopback_cluster.h"
 #include "support/status_matchers.h"
 
@@ -305,6 +307,27 @@ TEST_F(StorageClientTest, UploadIsKeptUntilItsLeaseEnds) {
   EXPECT_TRUE(*client_->is_block_readable(kept.block));
   client_.reset();
   EXPECT_TRUE(wait_until([&] { return cluster_.count_block_files() == 0; }));
+}
+
+TEST_F(StorageClientTest, ReadsADatasetWhoseManifestHasSeveralPages) {
+  std::string content;
+  append_record(content, to_bytes(std::string_view("a")));
+  const UploadedBlock upload = client_->upload_block(to_bytes(content), {}).value();
+  proto::Manifest manifest;
+  manifest.set_partition_count(30'000);  // Too many for a compaction.
+  for (uint32_t index = 0; index < 10'000; ++index) {
+    proto::Part& part = *manifest.add_parts();
+    *part.mutable_block() = upload.block;
+    part.add_section_keys(index);
+    part.add_section_sizes_bytes(content.size());
+    part.add_section_record_counts(1);
+    part.add_section_crc32cs(compute_crc32c(to_bytes(content)));
+  }
+  cluster_.use_catalog(
+      [&](StorageCatalog& catalog) { catalog.save_dataset(1, "wide", "alice", manifest, {}); });
+  cluster_.use_catalog(
+      [&](StorageCatalog& catalog) { EXPECT_GT(catalog.read_saved_manifest("wide", 1, 0)->next_index, 0); });
+  EXPECT_EQ(client_->open_dataset("wide").value()->read_all().value(), std::vector<std::string>(10'000, "a"));
 }
 
 class FullDiskTest : public StorageClientTest {

@@ -88,13 +88,20 @@ void BlockTable::release_retention(RetentionId retention_id) {
   if (!release_blocks(retention_id)) released_retention_ids_.push_back(retention_id);
 }
 
+void BlockTable::release_retentions(const std::vector<RetentionId>& retention_ids) {
+  std::ranges::copy(retention_ids, std::back_inserter(released_retention_ids_));
+}
+
 void BlockTable::release_whole_retention(RetentionId retention_id) {
   for (bool is_released = false; !is_released;) is_released = release_blocks(retention_id);
 }
 
 void BlockTable::continue_releases() {
-  if (!released_retention_ids_.empty() && release_blocks(released_retention_ids_.front()))
-    released_retention_ids_.pop_front();
+  for (size_t count = 0; count < kStepBlockCount && !released_retention_ids_.empty();
+       released_retention_ids_.pop_front()) {
+    count += 1 + retentions_.at(released_retention_ids_.front()).keys.size();
+    if (!release_blocks(released_retention_ids_.front())) return;
+  }
 }
 
 bool BlockTable::release_blocks(RetentionId retention_id) {

@@ -72,6 +72,8 @@ class BlockTable {
   RetentionId retain_block(const proto::BlockRef& block, const ReplicationPolicy& policy);
   /// The blocks of a large retention are released by the following calls of continue_releases.
   void release_retention(RetentionId retention_id);
+  /// Leaves all of them to continue_releases.
+  void release_retentions(const std::vector<RetentionId>& retention_ids);
   void release_whole_retention(RetentionId retention_id);
   void continue_releases();
   /// Whether continue_releases or take_changed_blocks has more work.

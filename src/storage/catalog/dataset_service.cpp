@@ -171,12 +171,12 @@ void DatasetService::handle_request(const StorageCaller& caller, const Request& 
     return respond(std::move(status));
   if (OpenStream* stream = find_value(open_streams_, dataset->id);
       stream != nullptr && request.has_open_dataset()) {
-    return stream->wait_for_acknowledged_records([this, name, accepts_data_loss = request.accepts_data_loss(),
-                                                  respond = std::move(respond)](const Status& status) {
-      status.ok() ? open_dataset(name, accepts_data_loss, respond) : respond(status);
-    });
+    return stream->wait_for_acknowledged_records(
+        [this, request, respond = std::move(respond)](const Status& status) {
+          status.ok() ? open_dataset(request, respond) : respond(status);
+        });
   }
-  if (request.has_open_dataset()) return open_dataset(name, request.accepts_data_loss(), std::move(respond));
+  if (request.has_open_dataset()) return open_dataset(request, std::move(respond));
 
   if (!principal.has_access_to(dataset->record.user())) {
     return respond(make_foreign_dataset_error(dataset->record, caller.user));
@@ -263,18 +263,44 @@ void DatasetService::save_dataset(wire::DatasetRecord record, const proto::Manif
     if (result.status.ok())
       compactor_.add_sealed_dataset(datasets_.create_dataset(std::move(record), manifest));
   }
+  datasets_.delete_draft(result.source_id);
   context_.log.submit_barrier([this, result] { context_.effects.save_results.push_back(result); });
 }
 
-void DatasetService::open_dataset(const std::string& name, bool accepts_data_loss, Responder respond) {
-  auto send_manifest = [this, name, accepts_data_loss, respond = std::move(respond)](const Status& status) {
+Status DatasetService::append_saved_parts(const wire::DatasetRecord& record,
+                                          const proto::Manifest& manifest) {
+  LOCKSTEP_RETURN_IF_ERROR(check_part_sizes(manifest));
+  datasets_.extend_draft(record, manifest);
+  return {};
+}
+
+ManifestPage DatasetService::read_manifest(std::string_view name,
+                                           std::optional<uint64_t> first_part_index) const {
+  const DatasetEntry* dataset = find_value(datasets_.get_entries(), name);
+  const DatasetView& view = *datasets_.find_partial_view(name);
+  // The pages of one read must come from one manifest.
+  const bool is_final = view.is_sealed && dataset != nullptr && dataset->id == view.dataset_id &&
+                        !needs_compaction(*dataset, context_.options);
+  if (first_part_index && (is_final || *first_part_index > 0))
+    return datasets_.read_page(name, *first_part_index);
+  return {datasets_.find_view(name)->manifest};
+}
+
+void DatasetService::open_dataset(const Request& request, Responder respond) {
+  const std::string& name = request.dataset_name();
+  auto send_manifest = [this, name, request, respond = std::move(respond)](const Status& status) {
     if (!status.ok()) return respond(status);
-    const DatasetView* view = datasets_.find_view(name);
-    if (view == nullptr) return respond(make_missing_dataset_error(name));
-    if (!view->error.ok() && !accepts_data_loss) return respond(view->error);
+    const DatasetView* view = datasets_.find_partial_view(name);
+    if (view == nullptr || (request.dataset_id() != 0 && request.dataset_id() != view->dataset_id))
+      return respond(make_missing_dataset_error(name));
+    if (!view->error.ok() && !request.accepts_data_loss()) return respond(view->error);
     wire::CatalogResponse response;
     if (!view->error.ok()) *response.mutable_data_loss() = to_proto(view->error);
-    blocks_.fill_locations(*response.mutable_manifest() = view->manifest);
+    ManifestPage page = read_manifest(
+        name, request.has_first_part_index() ? std::optional(request.first_part_index()) : std::nullopt);
+    response.set_dataset_id(view->dataset_id);
+    response.set_next_part_index(page.next_index);
+    blocks_.fill_locations(*response.mutable_manifest() = std::move(page.manifest));
     collector_.lease_manifest(response.manifest());
     respond(std::move(response));
   };

@@ -37,6 +37,10 @@ class DatasetService {
   void handle_request(const StorageCaller& caller, const wire::CatalogRequest& request, Responder respond);
   /// Requires that `record.name` is not paged out.
   void save_dataset(wire::DatasetRecord record, const proto::Manifest& manifest);
+  Status append_saved_parts(const wire::DatasetRecord& record, const proto::Manifest& manifest);
+  void abandon_save(uint64_t source_id) { datasets_.delete_draft(source_id); }
+  /// Requires a view. See StorageCatalog::read_saved_manifest.
+  ManifestPage read_manifest(std::string_view name, std::optional<uint64_t> first_part_index) const;
   void set_dataset_pinned(const std::string& name, JobId job_id, bool is_pinned) {
     datasets_.set_pinned(name, job_id, is_pinned);
   }
@@ -54,7 +58,7 @@ class DatasetService {
   void answer_listing(const Principal& principal, const wire::CatalogRequest& request, Responder respond);
   void describe_dataset(const Principal& principal, const wire::CatalogRequest& request, Responder respond);
   Status create_stream(const StorageCaller& caller, const wire::CatalogRequest& request);
-  void open_dataset(const std::string& name, bool accepts_data_loss, Responder respond);
+  void open_dataset(const wire::CatalogRequest& request, Responder respond);
   Status delete_requested_datasets(const Principal& principal, const wire::DeleteDatasets& request);
   Status delete_datasets(const std::vector<DatasetEntry*>& datasets);
   void advance_stream(uint64_t dataset_id);

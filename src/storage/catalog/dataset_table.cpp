@@ -13,6 +13,14 @@ constexpr size_t kMaximumNameSizeBytes = 255;
 constexpr int kMaximumReaderCount = 1000;
 constexpr size_t kMaximumAttributesSizeBytes = size_t{256} << 10;
 constexpr size_t kPartsRecordSizeBytes = size_t{256} << 10;
+/// About 700 parts.
+constexpr size_t kChunkSizeBytes = size_t{32} << 10;
+
+void merge_chunk(const std::string& bytes, proto::Manifest& manifest) {
+  // PartsRecord and Manifest have their parts in the same field.
+  const bool is_parsed = manifest.MergeFromString(bytes);
+  LOCKSTEP_CHECK(is_parsed);
+}
 
 }  // namespace
 
@@ -45,12 +53,42 @@ std::vector<RetentionId> DatasetTable::remove_paged_dataset(const std::string& n
 
 DatasetEntry* DatasetTable::find_entry(std::string_view name) { return find_value(entries_, name); }
 
+void DatasetTable::append_chunk(const wire::PartsRecord& parts, std::vector<PartChunk>& chunks) {
+  if (chunks.empty() || chunks.back().bytes.size() >= kChunkSizeBytes) chunks.emplace_back();
+  parts.AppendToString(&chunks.back().bytes);
+  chunks.back().part_count += parts.parts_size();
+}
+
 DatasetView& DatasetTable::LazyView::parse_parts() {
-  // PartsRecord and Manifest have their parts in the same field.
-  const bool is_parsed = view.manifest.MergeFromString(std::exchange(unparsed_parts, {}));
-  LOCKSTEP_CHECK(is_parsed);
+  for (const PartChunk& chunk : std::exchange(chunks, {})) merge_chunk(chunk.bytes, view.manifest);
   if (view.is_stream) view.manifest.set_partition_count(view.manifest.parts_size());
   return view;
+}
+
+const DatasetView* DatasetTable::find_partial_view(std::string_view name) const {
+  const LazyView* entry = find_value(views_, name);
+  return entry == nullptr ? nullptr : &entry->view;
+}
+
+ManifestPage DatasetTable::read_page(std::string_view name, uint64_t first_part_index) const {
+  const LazyView& entry = *find_value(views_, name);
+  const proto::Manifest& parsed = entry.view.manifest;
+  ManifestPage page;
+  uint64_t part_count = parsed.parts_size();
+  for (uint64_t index = first_part_index, size_bytes = 0; index < part_count && size_bytes < kChunkSizeBytes;
+       ++index)
+    size_bytes += (*page.manifest.add_parts() = parsed.parts(static_cast<int>(index))).ByteSizeLong();
+  for (const PartChunk& chunk : entry.chunks) {
+    if (part_count <= first_part_index && first_part_index < part_count + chunk.part_count) {
+      merge_chunk(chunk.bytes, page.manifest);
+      page.manifest.mutable_parts()->DeleteSubrange(0, static_cast<int>(first_part_index - part_count));
+    }
+    part_count += chunk.part_count;
+  }
+  page.manifest.set_partition_count(entry.view.is_stream ? part_count : parsed.partition_count());
+  const uint64_t end_index = first_part_index + page.manifest.parts_size();
+  page.next_index = end_index < part_count ? end_index : 0;
+  return page;
 }
 
 const DatasetView* DatasetTable::find_view(std::string_view name) const {
@@ -84,31 +122,48 @@ ReplicationPolicy DatasetTable::get_policy(const DatasetEntry& dataset) const {
           to_vector(dataset.record.required_labels())};
 }
 
-DatasetEntry& DatasetTable::create_dataset(wire::DatasetRecord record, const proto::Manifest& manifest) {
-  record.set_creation_time(context_.clock.get_unix_time());
-  record.set_creation_running_seconds(context_.clock.get_running_seconds());
-  record.set_creation_generation(context_.generation);
-  record.set_verified_generation(context_.generation);
-  record.set_partition_count(manifest.partition_count());
-  DatasetEntry& dataset = entries_[record.name()] = {
-      .id = context_.generate_id(), .record = record, .last_use_time = context_.uptime};
-
-  // The parts may need several transactions. The record comes last and makes them visible.
+void DatasetTable::extend_draft(const wire::DatasetRecord& record, const proto::Manifest& manifest) {
+  Draft& draft = drafts_[record.source_id()];
+  if (draft.entry.id == 0) draft.entry = {.id = context_.generate_id(), .record = record};
   wire::PartsRecord parts;
   size_t size_bytes = 0;
   for (int index = 0; index < manifest.parts_size(); ++index) {
     size_bytes += (*parts.add_parts() = manifest.parts(index)).ByteSizeLong();
     const bool is_last = index + 1 == manifest.parts_size();
     if (!is_last && size_bytes + manifest.parts(index + 1).ByteSizeLong() <= kPartsRecordSizeBytes) continue;
-    context_.log.submit_mutation({.puts = {make_parts_put(dataset.id, dataset.part_count, parts)}});
-    retain_parts(dataset, std::exchange(parts, {}));
+    context_.log.submit_mutation({.puts = {make_parts_put(draft.entry.id, draft.entry.part_count, parts)}});
+    append_chunk(parts, draft.chunks);
+    retain_parts(draft.entry, std::exchange(parts, {}));
     size_bytes = 0;
   }
-  *parts.mutable_parts() = manifest.parts();
+}
+
+void DatasetTable::delete_draft(uint64_t source_id) {
+  const auto draft = drafts_.extract(source_id);
+  if (!draft) return;
+  const DatasetEntry& entry = draft.mapped().entry;
+  stored_bytes_[entry.record.user()] -= entry.size_bytes;
+  context_.log.submit_mutation({.deletes = {{.key = get_dataset_key_prefix(entry.id), .is_prefix = true}}});
+  blocks_.release_retentions(entry.retention_ids);
+}
+
+DatasetEntry& DatasetTable::create_dataset(wire::DatasetRecord record, const proto::Manifest& manifest) {
+  record.set_creation_time(context_.clock.get_unix_time());
+  record.set_creation_running_seconds(context_.clock.get_running_seconds());
+  record.set_creation_generation(context_.generation);
+  record.set_verified_generation(context_.generation);
+  record.set_partition_count(manifest.partition_count());
+  // The parts may need several transactions. The record comes last and makes them visible.
+  extend_draft(record, manifest);
+  Draft draft = std::move(drafts_.extract(record.source_id()).mapped());
+  DatasetEntry& dataset = entries_[record.name()] = std::move(draft.entry);
+  dataset.record = record;
+  dataset.last_use_time = context_.uptime;
   context_.log.submit_mutation({.puts = {make_dataset_put(dataset.id, record)}},
-                               [this, dataset_id = dataset.id, record, parts = std::move(parts)] {
+                               [this, dataset_id = dataset.id, record,
+                                chunks = std::make_shared<std::vector<PartChunk>>(std::move(draft.chunks))] {
                                  publish_record(dataset_id, record);
-                                 publish_parts(record.name(), parts);
+                                 views_.at(record.name()).chunks = std::move(*chunks);
                                });
   return dataset;
 }
@@ -125,7 +180,7 @@ void DatasetTable::delete_datasets(const std::vector<DatasetEntry*>& datasets) {
   }
   context_.log.submit_mutation(std::move(mutation),
                                [this, names = std::move(names), retention_ids = std::move(retention_ids)] {
-                                 for (const RetentionId id : retention_ids) blocks_.release_retention(id);
+                                 blocks_.release_retentions(retention_ids);
                                  for (const std::string& name : names) {
                                    announce_change(name, views_.at(name).view);
                                    views_.erase(name);
@@ -208,7 +263,7 @@ void DatasetTable::replace_parts(DatasetEntry& dataset, const wire::PartsRecord&
        .deletes = {make_parts_deletion(dataset.id)}},
       [this, old_retention_ids, dataset_id = dataset.id, record = dataset.record] {
         publish_record(dataset_id, record);
-        for (const RetentionId id : old_retention_ids) blocks_.release_retention(id);
+        blocks_.release_retentions(old_retention_ids);
       });
 }
 
@@ -272,7 +327,7 @@ void DatasetTable::publish_parts(const std::string& name, const wire::PartsRecor
     manifest_parts.clear_index_block();
     return publish_parts(name, manifest_parts);
   }
-  parts.AppendToString(&entry.unparsed_parts);
+  append_chunk(parts, entry.chunks);
   announce_change(name, entry.view);
 }
 

@@ -40,6 +40,10 @@ class DatasetTable {
   const std::map<std::string, DatasetEntry, std::less<>>& get_entries() const { return entries_; }
   /// Unlike the entry, the view shows only durable state.
   const DatasetView* find_view(std::string_view name) const;
+  /// Its manifest may lack parts, so it takes constant time.
+  const DatasetView* find_partial_view(std::string_view name) const;
+  /// Requires a view.
+  ManifestPage read_page(std::string_view name, uint64_t first_part_index) const;
   /// Requires a dataset whose mutations are durable.
   wire::PartsRecord get_parts(const DatasetEntry& dataset) const;
   std::vector<DatasetChange> take_changes() { return std::exchange(changes_, {}); }
@@ -49,7 +53,10 @@ class DatasetTable {
   Status check_new_name(std::string_view name) const;
   ReplicationPolicy get_policy(const DatasetEntry& dataset) const;
 
-  /// Adds a dataset whose name has passed check_new_name.
+  /// Stores further parts of the dataset that create_dataset will add with this `record.source_id`.
+  void extend_draft(const wire::DatasetRecord& record, const proto::Manifest& manifest);
+  void delete_draft(uint64_t source_id);
+  /// Adds a dataset whose name has passed check_new_name. `manifest` continues its draft, if it has one.
   DatasetEntry& create_dataset(wire::DatasetRecord record, const proto::Manifest& manifest = {});
   /// Deletes them in one metadata transaction.
   void delete_datasets(const std::vector<DatasetEntry*>& datasets);
@@ -69,16 +76,28 @@ class DatasetTable {
   const std::set<std::pair<std::string, JobId>>& get_pins() const { return pins_; }
 
  private:
-  /// A parsed part takes eight times the memory, and most old datasets are never read.
+  /// A serialized PartsRecord. A parsed part takes eight times the memory, and most datasets are never read.
+  struct PartChunk {
+    std::string bytes;
+    uint64_t part_count = 0;
+  };
+
+  /// The parts of a dataset that has no record yet.
+  struct Draft {
+    DatasetEntry entry;
+    std::vector<PartChunk> chunks;
+  };
+
   struct LazyView {
     DatasetView view;
-    std::string unparsed_parts;  ///< A serialized PartsRecord that continues `view.manifest`.
+    std::vector<PartChunk> chunks;  ///< They continue `view.manifest`.
 
     DatasetView& parse_parts();
   };
 
   wire::DatasetSummary summarize_record(uint64_t dataset_id, const wire::DatasetRecord& record,
                                         uint64_t record_count, uint64_t size_bytes) const;
+  static void append_chunk(const wire::PartsRecord& parts, std::vector<PartChunk>& chunks);
   void retain_parts(DatasetEntry& dataset, const wire::PartsRecord& parts);
   void announce_change(const std::string& name, const DatasetView& view);
   void publish_record(uint64_t dataset_id, const wire::DatasetRecord& record);
@@ -88,6 +107,7 @@ class DatasetTable {
   BlockTable& blocks_;
   std::map<std::string, DatasetEntry, std::less<>> entries_;
   mutable std::map<std::string, LazyView, std::less<>> views_;
+  std::map<uint64_t, Draft> drafts_;  ///< By source_id.
   std::vector<DatasetChange> changes_;
   std::set<std::pair<std::string, JobId>> pins_;
   std::map<std::string, uint64_t> stored_bytes_;  ///< By owner, including the paged-out datasets.

@@ -241,6 +241,13 @@ class Catalog final : public StorageCatalog {
     return datasets_.get_table().find_view(name);
   }
 
+  std::optional<ManifestPage> read_saved_manifest(std::string_view name, uint64_t source_id,
+                                                  std::optional<uint64_t> first_part_index) const override {
+    const DatasetView* view = datasets_.get_table().find_partial_view(name);
+    if (view == nullptr || view->source_id != source_id) return std::nullopt;
+    return datasets_.read_manifest(name, first_part_index);
+  }
+
   AttributedStreamPage list_attributed_streams(const Principal& principal, const std::string& name_prefix,
                                                const std::string& first_name,
                                                uint32_t newest_count) const override {
@@ -265,7 +272,7 @@ class Catalog final : public StorageCatalog {
   }
 
   Status check_dataset_readable(const Principal& principal, std::string_view name) const override {
-    const DatasetView* view = find_dataset(name);
+    const DatasetView* view = datasets_.get_table().find_partial_view(name);
     return view == nullptr ? Status() : check_read_permission(principal, name, view->access);
   }
 
@@ -289,6 +296,17 @@ class Catalog final : public StorageCatalog {
     // The job's submission has found the name unused, and its pin has kept it from the pages since.
     datasets_.save_dataset(std::move(record), manifest);
   }
+
+  Status append_saved_parts(uint64_t source_id, const std::string& user, const proto::Manifest& manifest,
+                            std::vector<std::string> required_labels) override {
+    wire::DatasetRecord record;
+    record.set_user(user);
+    record.set_source_id(source_id);
+    record.mutable_required_labels()->Add(required_labels.begin(), required_labels.end());
+    return datasets_.append_saved_parts(record, manifest);
+  }
+
+  void abandon_save(uint64_t source_id) override { datasets_.abandon_save(source_id); }
 
   double get_running_seconds() const override { return context_.clock.get_running_seconds(); }
 

@@ -87,6 +87,11 @@ struct DatasetView {
   uint64_t adoption_generation = 0;  ///< In which that replacement has happened.
 };
 
+struct ManifestPage {
+  proto::Manifest manifest;
+  uint64_t next_index = 0;  ///< 0 after the last page.
+};
+
 struct AttributedStream {
   std::string name;
   double creation_time = 0;
@@ -203,6 +208,10 @@ class StorageCatalog {
   /// Returns nullptr for an unknown name. Valid until the next non-const call. A user may delete an
   /// unpinned dataset at any time, so a job retains the parts that it reads.
   virtual const DatasetView* find_dataset(std::string_view name) const = 0;
+  /// Returns the parts from `first_part_index` on of the dataset that `source_id` has saved, or nothing if it
+  /// is deleted. Without an index, and for a dataset that may yet be compacted, the page has all parts.
+  virtual std::optional<ManifestPage> read_saved_manifest(std::string_view name, uint64_t source_id,
+                                                          std::optional<uint64_t> first_part_index) const = 0;
   /// Returns the streams with attributes among the `newest_count` readable datasets of one page of names.
   /// While it reads paged-out datasets, it returns an empty page that does not advance.
   virtual AttributedStreamPage list_attributed_streams(const Principal& principal,
@@ -220,6 +229,12 @@ class StorageCatalog {
   virtual void save_dataset(uint64_t source_id, const std::string& name, const std::string& user,
                             const proto::Manifest& manifest, std::vector<std::string> required_labels,
                             bool permits_repartitioning = false) = 0;
+  /// Stores parts that precede those of the next save_dataset with `source_id`. They stay invisible, and a
+  /// failover or abandon_save deletes them.
+  virtual Status append_saved_parts(uint64_t source_id, const std::string& user,
+                                    const proto::Manifest& manifest,
+                                    std::vector<std::string> required_labels) = 0;
+  virtual void abandon_save(uint64_t source_id) = 0;
 
   /// These two are those of RetentionClock. Every expiry uses them.
   virtual double get_running_seconds() const = 0;

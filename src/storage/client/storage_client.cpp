@@ -8,6 +8,7 @@
 #include "storage/client/stream_writer.h"
 #include "storage/format/block_grant.h"
 #include "storage/format/containers.h"
+#include "storage/format/manifest_pages.h"
 #include "storage/format/stream_limits.h"
 #include "storage/transfer/replicated_write.h"
 
@@ -138,22 +139,15 @@ class BlockingClient final : public StorageClient {
   }
 
   Result<std::unique_ptr<RecordReader>> open_dataset(std::string_view name) override {
-    wire::CatalogRequest request = make_dataset_request(name);
-    request.set_open_dataset(true);
-    LOCKSTEP_ASSIGN_OR_RETURN(wire::CatalogResponse response, session_->execute_request(request));
-    return open_manifest_reader(*session_, std::move(*response.mutable_manifest()),
-                                fmt::format("dataset '{}'", name));
+    LOCKSTEP_ASSIGN_OR_RETURN(proto::Manifest manifest, fetch_manifest(name, nullptr));
+    return open_manifest_reader(*session_, std::move(manifest), fmt::format("dataset '{}'", name));
   }
 
   Result<std::unique_ptr<RecordReader>> open_intact_records(
       std::string_view name, std::function<void(const Status&)> handle_loss) override {
-    wire::CatalogRequest request = make_dataset_request(name);
-    request.set_open_dataset(true);
-    request.set_accepts_data_loss(true);
-    LOCKSTEP_ASSIGN_OR_RETURN(wire::CatalogResponse response, session_->execute_request(request));
-    if (response.has_data_loss()) handle_loss(to_status(response.data_loss()));
-    return open_manifest_reader(*session_, std::move(*response.mutable_manifest()),
-                                fmt::format("dataset '{}'", name), std::move(handle_loss));
+    LOCKSTEP_ASSIGN_OR_RETURN(proto::Manifest manifest, fetch_manifest(name, handle_loss));
+    return open_manifest_reader(*session_, std::move(manifest), fmt::format("dataset '{}'", name),
+                                std::move(handle_loss));
   }
 
   Result<DatasetInfo> get_dataset(std::string_view name) override {
@@ -285,6 +279,25 @@ class BlockingClient final : public StorageClient {
   }
 
  private:
+  /// Without `handle_loss`, a stream that lacks records is an error.
+  Result<proto::Manifest> fetch_manifest(std::string_view name,
+                                         const std::function<void(const Status&)>& handle_loss) {
+    wire::CatalogRequest request = make_dataset_request(name);
+    request.set_open_dataset(true);
+    request.set_accepts_data_loss(handle_loss != nullptr);
+    request.set_first_part_index(0);
+    ManifestAssembler assembler;
+    do {
+      LOCKSTEP_ASSIGN_OR_RETURN(wire::CatalogResponse response, session_->execute_request(request));
+      if (response.has_data_loss() && request.first_part_index() == 0)
+        handle_loss(to_status(response.data_loss()));
+      assembler.add_page(std::move(*response.mutable_manifest()));
+      request.set_dataset_id(response.dataset_id());
+      request.set_first_part_index(response.next_part_index());
+    } while (request.first_part_index() != 0);
+    return assembler.take_manifest();
+  }
+
   Status visit_listing(std::string_view name_prefix, const wire::ListingPage& query,
                        const std::function<void(const wire::CatalogResponse&)>& visit_response) {
     wire::CatalogRequest request = make_dataset_request(name_prefix);

@@ -251,15 +251,11 @@ Status ClientService::get_output(Caller caller, const Session& session, const pr
   const StageKey stage{job_id, request.stage_index()};
   if (request.is_prefetch()) {
     LOCKSTEP_ASSIGN_OR_RETURN(manifest, jobs_.get_checkpointed_output(stage));
-  } else if (const auto output = jobs_.find_paged_output(stage);
-             output != nullptr && request.has_first_task_index()) {
-    uint32_t next_index = 0;
-    std::tie(manifest, next_index) = output->make_manifest_page(request.first_task_index());
-    response.set_next_task_index(next_index < output->get_fragment_count() ? next_index : 0);
   } else {
-    LOCKSTEP_ASSIGN_OR_RETURN(manifest, jobs_.get_output(stage));
-    if (request.first_task_index() > 0)
-      return make_error(ErrorCode::kInvalidArgument, "first_task_index is set, but the output has one page");
+    const auto cursor = request.has_cursor() ? std::optional(request.cursor()) : std::nullopt;
+    LOCKSTEP_ASSIGN_OR_RETURN(ManifestPage page, jobs_.get_output(stage, cursor));
+    manifest = std::move(page.manifest);
+    response.set_next_cursor(page.next_index);
   }
   context_.catalog->lease_manifest(manifest);
   context_.catalog->fill_locations(manifest);

@@ -314,15 +314,43 @@ bool JobController::commit_results() {
       continue;
     }
     requested_saves_.insert(index);
-    context_.catalog->save_dataset(to_save_source_id({get_job_id(), index}), spec.saved_name(),
-                                   record_.user(), stage.make_output_manifest(), get_required_labels(),
-                                   spec.permits_repartitioning());
+    stage.find_paged_output() ? start_paged_save(index) : save_output(index, stage.make_output_manifest());
   }
   set_awaited_output(awaited_output);
   return is_complete;
 }
 
+void JobController::save_output(uint32_t stage_index, const proto::Manifest& last_parts) {
+  const proto::Stage& spec = stages_[stage_index]->get_spec();
+  context_.catalog->save_dataset(to_save_source_id({get_job_id(), stage_index}), spec.saved_name(),
+                                 record_.user(), last_parts, get_required_labels(),
+                                 spec.permits_repartitioning());
+}
+
+void JobController::start_paged_save(uint32_t stage_index) {
+  context_.backlog.add_work([observer = std::weak_ptr(save_observer_), stage_index,
+                             next_index = uint32_t{0}](size_t& item_budget) mutable {
+    if (observer.expired()) return true;
+    if (std::exchange(item_budget, 0) == 0) return false;
+    JobController& job = **observer.lock();
+    const ManifestPage page = job.get_paged_output(stage_index)->make_manifest_page(next_index);
+    next_index = page.next_index;
+    if (next_index == 0) {
+      job.save_output(stage_index, page.manifest);
+      return true;
+    }
+    const Status status = job.context_.catalog->append_saved_parts(
+        to_save_source_id({job.get_job_id(), stage_index}), job.record_.user(), page.manifest,
+        job.get_required_labels());
+    if (!status.ok()) job.fail_job(status);
+    return !status.ok();
+  });
+}
+
 void JobController::end_job() {
+  save_observer_.reset();
+  for (const uint32_t index : requested_saves_)
+    context_.catalog->abandon_save(to_save_source_id({get_job_id(), index}));
   end_time_ = context_.clock.get_unix_time();
   const Status cause =
       error_.ok() ? Status(ErrorCode::kCancelled, "the job has succeeded without this stage") : error_;

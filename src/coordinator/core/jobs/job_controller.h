@@ -98,6 +98,9 @@ class JobController final : private StageOwner {
   void set_awaited_output(const JobDataset* output);
   /// `waited_duration` includes `delay`.
   void start_replica_timeout(Duration delay, Duration waited_duration);
+  /// `last_parts` follow those that start_paged_save has passed to the catalog.
+  void save_output(uint32_t stage_index, const proto::Manifest& last_parts);
+  void start_paged_save(uint32_t stage_index);
   void end_job();
   proto::JobInfo make_job_info() const;
 
@@ -116,6 +119,8 @@ class JobController final : private StageOwner {
   proto::JobState failure_state_ = proto::JOB_STATE_FAILED;
   std::optional<double> end_time_;
   std::set<uint32_t> requested_saves_;
+  /// For the backlog, until the job ends.
+  std::shared_ptr<JobController*> save_observer_ = std::make_shared<JobController*>(this);
   std::set<uint32_t> completed_saves_;
   std::string lost_data_description_;
   ScheduledCall lost_data_timeout_;

@@ -7,8 +7,8 @@ namespace {
 
 // Stands for the sections of other partitions, which only determine offsets.
 constexpr uint64_t kFillerSectionKey = std::numeric_limits<uint64_t>::max();
-/// About 2,000 blocks.
-constexpr size_t kManifestPageSizeBytes = size_t{128} << 10;
+/// About 700 blocks.
+constexpr size_t kManifestPageSizeBytes = size_t{32} << 10;
 
 void add_filler_section(proto::Part& part, uint64_t size_bytes) {
   if (size_bytes == 0) return;
@@ -159,7 +159,7 @@ proto::Manifest JobDataset::make_manifest(PartitionSelection selection) {
   return manifest;
 }
 
-std::pair<proto::Manifest, uint32_t> JobDataset::make_manifest_page(uint32_t first_index) const {
+ManifestPage JobDataset::make_manifest_page(uint32_t first_index) const {
   proto::Manifest manifest;
   manifest.set_partition_count(get_partition_count());
   uint32_t index = first_index;
@@ -169,7 +169,7 @@ std::pair<proto::Manifest, uint32_t> JobDataset::make_manifest_page(uint32_t fir
     manifest.mutable_parts()->MergeFrom(fragment.parts());
     size_bytes += 1 + fragment.ByteSizeLong();
   }
-  return {std::move(manifest), index};
+  return {std::move(manifest), index < fragments_.size() ? index : 0};
 }
 
 void JobDataset::build_section_index() {

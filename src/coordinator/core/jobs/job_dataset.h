@@ -60,8 +60,8 @@ class JobDataset {
   bool await_durability();
   /// Returns the parts of `selection` without locations. Every selected fragment must have data.
   proto::Manifest make_manifest(PartitionSelection selection);
-  /// Returns the parts of a bounded number of fragments from `first_index` on, and the index of the next one.
-  std::pair<proto::Manifest, uint32_t> make_manifest_page(uint32_t first_index) const;
+  /// Returns the parts of a bounded number of fragments from `first_index` on.
+  ManifestPage make_manifest_page(uint32_t first_index) const;
 
   /// During planning, consumers mark what they still have to read, and the producer then inspects the marks.
   void clear_requests();

@@ -309,21 +309,23 @@ std::shared_ptr<JobDataset> JobTable::find_paged_output(StageKey stage) const {
   return job == nullptr ? nullptr : job->find_paged_output(stage.stage_index);
 }
 
-Result<proto::Manifest> JobTable::get_output(StageKey stage) const {
-  if (const auto output = find_paged_output(stage)) return output->make_manifest(kAllPartitions);
+Result<ManifestPage> JobTable::get_output(StageKey stage, std::optional<uint32_t> cursor) const {
+  if (const auto output = find_paged_output(stage))
+    return cursor ? output->make_manifest_page(*cursor) : ManifestPage{output->make_manifest(kAllPartitions)};
   if (const JobArchive::EndedJob* ended_job = archive_.find_job(stage.job_id)) {
     const auto output = ended_job->outputs.find(stage.stage_index);
-    if (output != ended_job->outputs.end()) return output->second.get_manifest();
+    if (output != ended_job->outputs.end()) return ManifestPage{output->second.get_manifest()};
     for (const proto::EndedJobRecord::Output& entry : ended_job->record.outputs()) {
       if (entry.stage_index() != stage.stage_index) continue;
-      const DatasetView* dataset = context_.catalog->find_dataset(entry.saved_name());
-      if (dataset != nullptr && dataset->source_id == to_save_source_id(stage)) return dataset->manifest;
+      if (auto page =
+              context_.catalog->read_saved_manifest(entry.saved_name(), to_save_source_id(stage), cursor))
+        return *std::move(page);
       return make_error(ErrorCode::kNotFound, "the output of stage {} of job {} was deleted",
                         stage.stage_index, stage.job_id);
     }
   } else if (JobController* job = find_controller(stage.job_id)) {
     if (std::optional<proto::Manifest> output = job->find_output(stage.stage_index))
-      return std::move(*output);
+      return ManifestPage{std::move(*output)};
   }
   return make_error(ErrorCode::kNotFound, "stage {} of job {} has no committed output", stage.stage_index,
                     stage.job_id);

@@ -38,9 +38,8 @@ class JobTable final : public ClusterView {
   JobController* find_controller(JobId job_id) const;
   proto::Logs read_logs(JobId job_id, uint64_t cursor) const;
   /// Returns the durably committed output, without locations, or kNotFound.
-  Result<proto::Manifest> get_output(StageKey stage) const;
-  /// Returns nullptr unless that output is in pages, and will stay there.
-  std::shared_ptr<JobDataset> find_paged_output(StageKey stage) const;
+  /// Without a `cursor`, the page has all of it.
+  Result<ManifestPage> get_output(StageKey stage, std::optional<uint32_t> cursor) const;
   /// Returns the output parts that a running gang's last checkpoint holds.
   Result<proto::Manifest> get_checkpointed_output(StageKey stage) const;
   const JobArchive& get_archive() const { return archive_; }
@@ -68,6 +67,8 @@ class JobTable final : public ClusterView {
 
   JobController& add_controller(proto::JobRecord record);
   void set_datasets_pinned(const proto::JobRecord& record, bool is_pinned);
+  /// Returns nullptr unless the output is in pages, and will stay there.
+  std::shared_ptr<JobDataset> find_paged_output(StageKey stage) const;
   void write_ended_record(JobController& job);
   /// Keeps the pages of `paged_outputs`.
   void delete_active_records(const proto::JobRecord& record, const JobArchive::PagedOutputs& paged_outputs);
