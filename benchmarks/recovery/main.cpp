@@ -27,6 +27,23 @@ struct RunResult {
   double get_seconds() const { return rounds.back().end_time - rounds.front().start_time; }
 };
 
+/// Returns the speed of a run relative to the last third of its checkpoint intervals, in which no commit
+/// should be pending. Two separate runs differ by more than the checkpoints cost.
+double measure_checkpointing_speed(const RunResult& run, uint64_t interval) {
+  double undisturbed_seconds = 0;
+  double total_seconds = 0;
+  const uint64_t tail_count = (interval + 2) / 3;
+  for (uint64_t end = 2 * interval; end <= run.rounds.size(); end += interval) {
+    const auto measure_last_rounds = [&](uint64_t count) {
+      return run.rounds[end - 1].end_time - run.rounds[end - 1 - count].end_time;
+    };
+    undisturbed_seconds +=
+        measure_last_rounds(tail_count) * static_cast<double>(interval) / static_cast<double>(tail_count);
+    total_seconds += measure_last_rounds(interval);
+  }
+  return undisturbed_seconds / total_seconds;
+}
+
 class RecoveryBenchmark {
  public:
   RecoveryBenchmark(Client& client, BenchmarkOptions options)
@@ -52,12 +69,12 @@ class RecoveryBenchmark {
     if (saved.rounds.back().checksum != plain.rounds.back().checksum ||
         faulty.rounds.back().checksum != plain.rounds.back().checksum)
       return make_error(ErrorCode::kDataLoss, "the three runs have different final states");
-    print_faults(faulty);
-    const double fault_seconds = (faulty.get_seconds() - saved.get_seconds()) / options_.fault_count;
-    fmt::print("with {} faults: {:.2f} s, or {:.2f} s for each\n", options_.fault_count, faulty.get_seconds(),
-               fault_seconds);
-    fmt::print("speed with a fault a minute (projected): {:.1f}%\n",
-               100 * plain.get_seconds() / saved.get_seconds() * (1 - fault_seconds / 60));
+    const double fault_seconds = print_faults(faulty) / options_.fault_count;
+    fmt::print("with {} faults: {:.2f} s; the restart and the lost rounds take {:.2f} s for each\n",
+               options_.fault_count, faulty.get_seconds(), fault_seconds);
+    const double speed = measure_checkpointing_speed(saved, options_.gang.checkpoint_interval);
+    fmt::print("speed with checkpoints, relative to the end of each interval: {:.1f}%\n", 100 * speed);
+    fmt::print("speed with a fault a minute (projected): {:.1f}%\n", 100 * speed * (1 - fault_seconds / 60));
     return {};
   }
 
@@ -121,7 +138,9 @@ class RecoveryBenchmark {
                                                                          : make_errno_error("kill");
   }
 
-  static void print_faults(const RunResult& run) {
+  /// Returns the seconds that all faults have cost.
+  static double print_faults(const RunResult& run) {
+    double total_seconds = 0;
     for (size_t index = 0; index < run.fault_times.size(); ++index) {
       const auto first = std::ranges::find(run.rounds, index + 2, &RoundRecord::attempt_number);
       const double fault_time = run.fault_times[index];
@@ -130,7 +149,9 @@ class RecoveryBenchmark {
           "{:.2f} s of rounds lost\n",
           index + 1, run.attempts[index + 1].allocation_time - fault_time, first->start_time - fault_time,
           first->restore_seconds, fault_time - std::prev(first)->end_time);
+      total_seconds += first->start_time - std::prev(first)->end_time;
     }
+    return total_seconds;
   }
 
   Client& client_;
@@ -142,6 +163,8 @@ class RecoveryBenchmark {
 Status run_on_new_cluster(const BenchmarkOptions& options) {
   if (options.gang.exchange_size_bytes > options.gang.state_size_bytes)
     return make_error(ErrorCode::kInvalidArgument, "--exchange-bytes exceeds --state-bytes");
+  if (options.gang.round_count / 2 < options.gang.checkpoint_interval)
+    return make_error(ErrorCode::kInvalidArgument, "--rounds must be at least twice --checkpoint-interval");
   LOCKSTEP_ASSIGN_OR_RETURN(const auto cluster,
                             TemporaryCluster::start({.worker_count = options.node_count + options.fault_count,
                                                      .slot_count = options.slot_count}));
