@@ -67,3 +67,13 @@ CPU time of both searches for one killed worker, from `wait4`, with 20 of 40 idl
 |---|---|---|
 | About 560 | 93 ms | 8.0 ms |
 | About 3,580 | 389 ms | 7.6 ms |
+
+Workers that die together still see each other's orphans. With 4 ranks and 4 daemons on each worker, on 20 cores of a busy host, one run each:
+
+| Killed workers | Until all their processes have ended | CPU time for each worker |
+|---|---|---|
+| 20 of 20 | 0.06 s | 11 ms |
+| 20 of 140 | 0.46 s | 24 ms |
+| 140 of 140 | 1.4 s | 66 ms; 89 ms when the first two passes read `mounts` too |
+
+The rest is probably the adopter's list of children, which every pass reads. Killing 1,400 workers was not repeated.

@@ -20,6 +20,8 @@ using namespace std::chrono_literals;
 /// A list of children can omit one while others exit, so the search ends only after several passes that find
 /// nothing new.
 constexpr std::array kPassDelays{0ms, 20ms, 200ms, 1000ms};
+/// By then, the searches of other workers that died at the same moment have killed most of their orphans.
+constexpr size_t kFirstMountPassIndex = 2;
 constexpr size_t kMaximumMountTableSizeBytes = size_t{64} << 20;
 
 class DescendantSearch {
@@ -28,7 +30,7 @@ class DescendantSearch {
       : mark_(mark), hard_limit_(hard_limit), mount_prefix_("\n" + get_mount_source(mark.marker) + " ") {}
 
   /// Returns whether it has killed a process for the first time.
-  bool run_pass() {
+  bool run_pass(bool reads_mounts) {
     // Processes move from the first list to the second.
     std::vector<pid_t> candidates = list_children(mark_.owner_pid);
     std::vector<pid_t> siblings = list_children(getppid());
@@ -38,7 +40,7 @@ class DescendantSearch {
     bool has_new_process = false;
     for (size_t index = 0; index < candidates.size(); ++index) {
       const pid_t pid = candidates[index];
-      if (!is_marked(pid)) continue;
+      if (!is_marked(pid, reads_mounts)) continue;
       const std::vector<pid_t> children = list_children(pid);
       candidates.insert(candidates.end(), children.begin(), children.end());
       kill(pid, SIGKILL);
@@ -48,12 +50,12 @@ class DescendantSearch {
   }
 
  private:
-  bool is_marked(pid_t pid) {
+  bool is_marked(pid_t pid, bool reads_mounts) {
     rlimit limit{};
     if (prlimit(pid, RLIMIT_LOCKS, nullptr, &limit) != 0) return false;
     if (limit.rlim_cur == mark_.marker) return true;
     // An isolated job has a lower hard limit, which it cannot raise.
-    if (limit.rlim_max == hard_limit_ || foreign_pids_.contains(pid)) return false;
+    if (!reads_mounts || limit.rlim_max == hard_limit_ || foreign_pids_.contains(pid)) return false;
     const Result<std::string> mounts =
         read_file(fmt::format("/proc/{}/mounts", pid), kMaximumMountTableSizeBytes);
     if (mounts.ok() && mounts->find(mount_prefix_) != std::string::npos) return true;
@@ -88,7 +90,7 @@ void kill_marked_descendants(DescendantMark mark) {
   become_orphan();
   DescendantSearch search(mark, limit.rlim_max);
   for (size_t pass_index = 0; pass_index < kPassDelays.size();
-       pass_index = search.run_pass() ? 1 : pass_index + 1)
+       pass_index = search.run_pass(pass_index >= kFirstMountPassIndex) ? 1 : pass_index + 1)
     std::this_thread::sleep_for(kPassDelays[pass_index]);
 }
 

@@ -88,6 +88,19 @@ TEST(EarlyFencingTest, GangThatIsCostlyToRepeatWaitsForTheWorkersLoss) {
   slow_gang.expect_no_abort();
 }
 
+TEST(EarlyFencingTest, LeaderDiscardsTheEvidenceFromBeforeItsOwnPause) {
+  for (const Duration cut_duration : {650ms, 700ms, 740ms}) {
+    CheckpointingGang gang;
+    for (int repetition = 0; repetition < 4; ++repetition) {
+      gang.isolate_machine(kMachine, cut_duration + 50ms);
+      gang.kernel.run_for(cut_duration);
+      gang.kernel.pause_process(gang.cluster.coordinators[0]->get_lifetime(), 1500ms);
+      gang.kernel.run_for(gang.kernel.draw_duration(4s, 5s));
+    }
+    gang.expect_no_abort();
+  }
+}
+
 TEST(EarlyFencingTest, PausesOfHalfASecondAbortNothing) {
   CheckpointingGang gang;
   for (int repetition = 0; repetition < 40; ++repetition) {
