@@ -8,13 +8,16 @@ A *superseded* decision describes a mechanism that the product no longer has.
 - [Baseline](decisions/baseline.md): current
 - [Where the time of a scan goes](decisions/scan-to-image.md): current
 - [What running the scan on separate machines showed](decisions/facility-runs.md): current
-- [The work between the last frame and the first round, and after the last round](decisions/scan-tail.md): current
+- [The work between the last frame and the first round, and after the last round](decisions/scan-tail.md): partly superseded by the [warm start](decisions/warm-start.md)
 - [Ten consecutive scans](decisions/consecutive-scans.md): current
 - [What the correctness fixes cost](decisions/cost-of-correctness-fixes.md): current
 - [Where a gang's timeline is kept](decisions/timeline.md): current
 - [Where the main job's time goes at 9bbc7da](decisions/time-at-9bbc7da.md): current
 - [Slow machines on one host](decisions/pinned-benchmark.md): current
 - [Explaining a job's time](decisions/explain.md): current
+- [The main job on 100 machines](decisions/hundred-machines.md): current
+- [The solver starts during the scan](decisions/warm-start.md): current
+- [A sliding window as a sequence of small reconstructions](decisions/live-schedule.md): current
 
 ## Rounds
 
@@ -29,6 +32,10 @@ A *superseded* decision describes a mechanism that the product no longer has.
 - [Shared frames on separate machines](decisions/shared-frames-on-machines.md): current
 - [Sums whose contributors and owners change](decisions/counted-sums.md): current
 - [Who computes an item: prediction and handoffs](decisions/work-balancing.md): current
+- [What the rounds wait for on 100 machines](decisions/waits-on-machines.md): current
+- [Joining, lagging and detached nodes](decisions/detachment.md): current
+- [The solver's recovery from memory](decisions/recovery-from-memory.md): current
+- [Cross-checks](decisions/cross-checks.md): current
 
 ## Frame kernel and model
 
@@ -58,15 +65,16 @@ A *superseded* decision describes a mechanism that the product no longer has.
 ## Gangs and failure detection
 
 - [How ranks learn their peers' endpoints](decisions/endpoint-exchange.md): current
-- [Opening connections before they are needed](decisions/prepared-connections.md): current
+- [Opening connections before they are needed](decisions/prepared-connections.md): superseded by the [warm start](decisions/warm-start.md), except for the client's connections
 - [Ranks that hang in their own code](decisions/blocked-ranks.md): current
 - [Heartbeat timeouts between workers](decisions/heartbeat-timeouts.md): current
 - [One link monitor per worker](decisions/link-monitor.md): current
 - [Distinguishing a cut from a slow peer](decisions/path-probes.md): current
 - [One table of worker health](decisions/worker-health.md): current
-- [Gangs that read an open stream](decisions/open-streams.md): current
+- [Gangs that read an open stream](decisions/open-streams.md): current; overtaking is superseded by [preemption](decisions/accounts-and-preemption.md)
 - [The list of nodes travels down the tree](decisions/launch-over-the-tree.md): current
 - [Fencing a gang before its worker is lost](decisions/early-fencing.md): current
+- [Reports of defective nodes](decisions/defective-nodes.md): current
 
 ## Workers and the runtime
 
@@ -105,6 +113,7 @@ A *superseded* decision describes a mechanism that the product no longer has.
 - [Detecting a rollback of etcd](decisions/rollback-detection.md): current
 - [Bounding the leader's steps](decisions/bounded-steps.md): current
 - [Where a shuffle's index is kept](decisions/shuffle-index.md): current
+- [Accounts and preemption](decisions/accounts-and-preemption.md): current
 
 ## Storage
 
