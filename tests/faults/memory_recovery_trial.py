@@ -8,16 +8,18 @@ from pathlib import Path
 
 from faults.image_trial import read_image
 from faults.namespace_cluster import NamespaceCluster, send_signal
+from faults.slow_link_trial import has_gang_started
 from support.cluster import DEFAULT_TIMEOUT_SECONDS, LOCKSTEP, get_gang_stage, run_lockstep, wait_until
 
 # One worker is a spare.
 WORKER_COUNT = 6
 # Every frame of a scan this dense has four holders.
-SCAN_ARGUMENTS = ["--frames", 300, "--object-size", 112, "--probe-size", 64]
-SCAN_ARGUMENTS += ["--detector-height", 64, "--detector-width", 64]
-SOLVER_ARGUMENTS = ["--rounds", 200, "--probe-modes", 2]
+SCAN_ARGUMENTS = ["--frames", 300, "--object-size", 56, "--probe-size", 32]
+SCAN_ARGUMENTS += ["--detector-height", 32, "--detector-width", 32]
+# From 100 rounds, trials of several hundred more would follow.
+SOLVER_ARGUMENTS = ["--rounds", 99, "--probe-modes", 2, "--probe-interval", 2, "--checkpoint-interval", 5]
 # It makes the rounds last for seconds on an idle host. More rounds would take minutes on a busy one.
-LINK_MEGABITS_PER_SECOND = 30
+LINK_MEGABITS_PER_SECOND = 20
 
 
 def wait_for_new_checkpoint(cluster, job_id, attempt_number):
@@ -43,12 +45,13 @@ def run_trial(directory):
     result_file.unlink()
     assert expected_report["frame_counts"]["rejected"] > 0
 
-    for worker in cluster.workers:
-        cluster.network.limit_bandwidth(worker, LINK_MEGABITS_PER_SECOND)
     command = [LOCKSTEP, *map(str, arguments), "--ranks=10", "--minimum-ranks=8", "--json"]
     process = subprocess.Popen(command, stdout=subprocess.PIPE, env=cluster.environment)
     job_id = expected_report["job_id"] + 1
-    wait_until(lambda: cluster.list_jobs()[-1]["job_id"] == job_id)
+    # An earlier limit would delay the transfer of the program.
+    wait_until(lambda: has_gang_started(cluster, job_id), interval_seconds=0.005)
+    for worker in cluster.workers:
+        cluster.network.limit_bandwidth(worker, LINK_MEGABITS_PER_SECOND)
     send_signal([wait_for_new_checkpoint(cluster, job_id, 1)[3]["pid"]], signal.SIGKILL)
     # The spare replaces the first node, and then the gang shrinks.
     for attempt_number, rank in ((2, 0), (3, 5)):

@@ -2,6 +2,7 @@
 #include <set>
 #include <thread>
 
+#include "ptycho/records/input_records.h"
 #include "ptycho/solver/recovery/share_assignment.h"
 #include "ptycho_solver/support/solver_fixture.h"
 
@@ -63,11 +64,28 @@ class RecoveryTest : public SolverFixture, public testing::WithParamInterface<Va
   /// Runs a first attempt, in which every frame has four holders.
   void SetUp() override {
     simulate_scan(400, GetParam().frame_size, 60);
-    if (!GetParam().has_probe) stage_.inputs.pop_back();
+    add_hot_pixels();
     parameters_.round_count = 44;
     while (stage_.workers.size() < kNodeCount) stage_.workers.push_back(std::make_shared<StandaloneWorker>());
     expected_ = run_gang({1, 2, 1, 1, 2, 1}, parameters_).value();
     ASSERT_FALSE(expected_.frame_accounting.rejected_indices.empty());
+    ASSERT_FALSE(expected_.excluded_pixels.defective_indices.empty());
+    ASSERT_FALSE(expected_.excluded_pixels.outliers.empty());
+  }
+
+  /// The retained records still have these pixels, so a retry must exclude them again.
+  void add_hot_pixels() {
+    for (std::vector<std::string>& partition : stage_.inputs[0].partitions) {
+      for (std::string& record : partition) {
+        const InputRecord frame = parse_input_record(to_bytes(record)).value();
+        if (frame.kind == InputRecordKind::kRejection) continue;
+        std::vector<uint16_t> counts(frame.shape.pixel_count());
+        simulator_->generate_frame(frame.frame_index, counts);
+        counts[3] = 3000;
+        if (frame.frame_index % 100 == 0) counts[counts.size() - 9 - frame.frame_index / 50] = 30'000;
+        encode_frame_record(frame.frame_index, frame.position, frame.shape, counts, record);
+      }
+    }
   }
 
   void replace_worker(size_t node_index) {
