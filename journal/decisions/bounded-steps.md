@@ -39,11 +39,27 @@ These were changed together with smaller pages of inventories and finished tasks
 - Bounded steps do not bound a *turn* of the event loop, which runs up to 128 of them. That caused [its own elections](overload-collapse.md#elections-that-cause-elections).
 - The deterministic simulator cannot run a gang on 3,200 nodes: its workers passed 35 GB before the phase ended. Hence the scripted workers.
 
+## Large outputs
+
+The stage's record, the ended job's record, the archive's retention and each `GetOutput` handled all blocks of a replicated output in one step: 1.5 to 1.8 s for 200,000. Saving 100,000 took 1.4 s, and
+reading their manifest 1.5 s. Retaining the archive's blocks in pages had been built alone and removed again, because the two records took as long.
+
+| Part | Change |
+|---|---|
+| The stage's record | It reuses the commit of a prefix that open streams have. The backlog writes the pages while each plan confirms that a commit is possible, and a last, small record publishes them |
+| The ended job's record, the archive | The pages outlast the job, and the archive shares the stage's dataset, so nothing is copied or retained again |
+| A saved dataset | The job passes pages to a draft in the catalog. A new leader already deleted parts without a record |
+| Reads | A cursor, which the client must ask for: one of an earlier release would take the first page for the whole output |
+| The client's lease, renewed every second | Above 5,000 writers it stays a sorted list, which is searched instead of counted |
+| Durability in each plan | A flag for each fragment instead of two hash lookups |
+
+The longest step at the end of 200,000 tasks fell from 1,469 to 22 ms, on a host with a load average of 30 to 150. The parts were changed together. Two further long steps appeared only when the
+benchmark also read the output: 100 leases of pages expired in one tick (257 ms), and pages of 5,000 blocks took 160 ms, at 30 us for each block with its locations and grant. They now have 700.
+
 ## What stands in the way
 
-- **Replicated output.** Its stage record, the ended job's record, the archive's retention and each `GetOutput` handle all its blocks in one step: 1.5 to 1.8 s for
-  200,000. Retaining the archive's blocks in pages was built and removed again, because the two records alone took as long. All four need pages, and so does the client's lease.
-- **A worker's loss or registration** visits all its replicas. That needs the [catalog on demand](dataset-compaction.md#a-plan-for-loading-on-demand).
+- **A job's input** from a saved dataset or a sealed stream is copied, fingerprinted and retained in one step. So is the manifest of a stream that is open or not yet compacted, when a client reads it.
+- **A worker's loss or registration** visits all its resident replicas, which [paging](paged-datasets.md) bounds except for those of jobs.
 - **One reduce task of very many blocks,** and the list of a shuffle's blocks, are each built in one step.
 - **A plan** visits all tasks of its job: 35 to 50 ms for a million.
 - **Deleting a million blocks** has single steps of 107 to 214 ms, in the examination of 1,000 blocks; at half a million it has 22 ms. Disabling the heap's trimming did not remove them. The likely

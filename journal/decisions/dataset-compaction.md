@@ -62,14 +62,6 @@ remain the largest part. Instead 22 s are the read of 300,000 keys through etcd'
 
 Compaction is now limited to 100 MB/s, twice the rate of one `facility` scan every 15 s. Its effect on a running gang is still not measured.
 
-## A plan for loading on demand
+## Loading on demand
 
-Not started, because no part of it is safe by itself. In this order, each step can be tested:
-
-1. One digest for each of 4,096 shards of the dataset keys, in the transaction's sequence record. Today one sum covers all keys, so a partial load cannot be verified.
-2. Move each sealed, compacted, unpinned dataset to a key by name, in one transaction that also deletes its old keys. That is also the migration.
-3. Make `find_dataset` and `check_new_dataset_name` wait for a read. Their callers are job submission and the storage requests, which already answer asynchronously.
-4. Give those datasets' blocks a recognizable `writer_id`, and let a worker report them only on request, one shard at a time. Repair and garbage collection then
-   sweep the shards in the background, and delete nothing in a shard that they have not verified.
-
-Step 4 also bounds the loss of a worker, which still visits all its replicas in one step.
+[Paged datasets](paged-datasets.md) removed the remaining growth. That entry also says why the plan that stood here, with sharded digests and recognizable block identifiers, was not followed.

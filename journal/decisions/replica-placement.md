@@ -51,8 +51,25 @@ One of 24 workers was killed, with blocks of 4 MB. One run each, on one busy hos
 | 9bbc7da | 204 MB | 204 MB | 4.6 s |
 | Now | 176 MB | 31, 24, 24, 19 MB | 0.9 s |
 
-**The sources now limit it.** A worker shares its blocks with only 2 to 6 others, whatever the size of the cluster. On links of 165 MB/s that is at
+**The sources then limited it.** A worker shares its blocks with only 2 to 6 others, whatever the size of the cluster. On links of 165 MB/s that is at
 most 0.3 to 1 GB/s, and it competes with those workers' gangs. A rate that grows with the cluster needs more sets for each worker, and so more fatal triples.
 
 The choice of targets also made seven passes over all workers, for each writer every 2 s. It now examines the set, the workers halfway between its members
 and 128 others, and goes on only while the best one would share a rack or is avoided.
+
+## More sources
+
+Among 100 workers each had four peers. Bytes can only be read from their holders, so no schedule of copies helps, and more peers mean more fatal triples. These counts are calculated.
+
+| Streams and compacted datasets, on 100 workers | Peers | Their links of 165 MB/s | Fatal triples | A random loss of 10 workers destroys data |
+|---|---|---|---|---|
+| Equal distances, as before | 4 | 0.66 GB/s | 100 | 7% |
+| One layout with unequal distances | 6 | 0.99 GB/s | 100 | 7% |
+| **One layout for each 40 workers, at most 8** | 16 | 2.6 GB/s | 300 | 20% |
+| Random | 99 | 16 GB/s | Eventually all | Nearly certain |
+
+The second row reaches 1 GB/s only by saturating six machines that also run gangs, and does not grow. With independent failures, the rate of loss is proportional to the triples and to the square
+of the repair time, so the third row is safer there. It is worse for a simultaneous loss of scattered workers, and equal for a rack: every layout keeps a sixth of the ring between its members.
+
+Each set now has 3 substitutes instead of 8 where there are several layouts, so a repair adds a similar number of triples as before. Up to 40 workers nothing changes. Checkpoints and task outputs keep
+the writer's own set, to which it has connections. A large saved dataset that needs no compaction is therefore still repaired from four peers.

@@ -25,7 +25,19 @@ void PageAudit::handle_worker_lost(WorkerId worker_id) {
   repair_times_.try_emplace(worker_id, context_.uptime + context_.options.repair_delay);
 }
 
-void PageAudit::handle_incomplete_datasets(std::vector<std::string> names) {
+void PageAudit::handle_report(WorkerId worker_id, const wire::WorkerStorageReport& report) {
+  page_in_for_repair(to_vector(report.incomplete_dataset_names()));
+  if (!report.has_durable_omitted_count()) return;
+  context_.workers.set_durable_omitted_count(worker_id, report.durable_omitted_count());
+  // A worker reports an omitted replica only if it is damaged, which must not wait like garbage.
+  const auto may_be_paged_out = [this](const wire::Replica& replica) {
+    const BlockEntry* block = blocks_.find_block(to_block_key(replica.id()));
+    return block != nullptr && block->retention_ids.empty() && !block->is_outside_pages;
+  };
+  if (std::ranges::any_of(report.replicas(), may_be_paged_out)) examine_worker(worker_id);
+}
+
+void PageAudit::page_in_for_repair(std::vector<std::string> names) {
   if (!names.empty()) pager_.page_in(std::move(names), [](const Status&) {});
 }
 
@@ -82,7 +94,7 @@ void PageAudit::examine_page(const wire::DatasetPage& page) {
     }
   }
   pass_->next_name = page.datasets().rbegin()->record().name() + '\0';
-  handle_incomplete_datasets(std::move(names));
+  page_in_for_repair(std::move(names));
 }
 
 PageAudit::Condition PageAudit::examine_block(const wire::PagedDataset& dataset,

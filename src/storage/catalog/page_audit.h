@@ -24,8 +24,8 @@ class PageAudit {
   void examine_worker(WorkerId worker_id);
   /// A pass after the repair delay moves the worker's replicas, unless it has returned.
   void handle_worker_lost(WorkerId worker_id);
-  /// Pages in the datasets of which a worker lacks a replica.
-  void handle_incomplete_datasets(std::vector<std::string> names);
+  /// Takes the parts of a worker's report that concern its omitted replicas.
+  void handle_report(WorkerId worker_id, const wire::WorkerStorageReport& report);
   /// Starts a pass if one is due, and reads its next page.
   void advance_pass();
   void add_metrics(std::map<std::string, double>& metrics) const;
@@ -42,6 +42,7 @@ class PageAudit {
     bool has_deferred_repairs = false;
   };
 
+  void page_in_for_repair(std::vector<std::string> names);
   void read_next_page();
   void examine_page(const wire::DatasetPage& page);
   Condition examine_block(const wire::PagedDataset& dataset, const proto::BlockRef& reference,

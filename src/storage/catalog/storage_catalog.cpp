@@ -391,9 +391,7 @@ class Catalog final : public StorageCatalog {
     for (const auto& result : report.merge_results()) datasets_.handle_merge_result(result);
     for (const auto& answer : report.index_contents())
       datasets_.get_compaction_recovery().handle_index_content(answer);
-    audit_.handle_incomplete_datasets(to_vector(report.incomplete_dataset_names()));
-    if (report.has_durable_omitted_count())
-      context_.workers.set_durable_omitted_count(worker_id, report.durable_omitted_count());
+    audit_.handle_report(worker_id, report);
     for (const auto& lookup : report.lookups()) {
       *context_.workers.get_command(worker_id).add_lookup_results() = answer_lookup(lookup, worker_id);
     }
