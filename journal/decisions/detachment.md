@@ -17,7 +17,7 @@ and the invariant is in `WorkQueue`, where a test can script it. Therefore:
 
 - The first relay stores the probe's state, so a starved node 0 is no longer on a commit's path with 2.6 MB.
 - Node 0 can be detached. The first attached node publishes the progress, and sends node 0 the final state for the summary. With 6 machines in network namespaces and 3 Mbit/s for node 0, 300 rounds took 7.0 and 7.7 s,
-  like 6.5 and 10.1 s for other nodes on that loaded host. Its `solver_seconds` then end at its detachment.
+  like 6.5 and 10.1 s for other nodes on that loaded host. Its `solver_seconds` then end at its detachment, and the straggler detector, which reads only its progress, keeps its last rate.
 
 The first version let every follower pass the round in which it saves a checkpoint. Meanwhile the gang ran on and flooded its link with later results, so one round more took seconds, and the gang stopped for its votes for 1.7 s in one of three runs.
 Now only the node that stores the probe's state owes that much. The others owe their errors, for which the gang waits at its next checkpoint anyway.
@@ -33,6 +33,7 @@ Each such demotion now makes the delay decay four times as slowly. In the balanc
 That gains one node's share for the rest of a run of seconds. The node does return with any retry.
 
 **A stall of 0.5 s for a slow link.** It is still the five to seven rounds until the node's report takes effect, each at the speed of the link.
+With 9 machines in namespaces, frames of 256 x 256, 20 ms rounds and 20 Mbit/s, that was 0.8 to 1.4 s in three runs. The busy host allowed no clean run of the final rule, and two disturbed ones had a second stall of 2 and 3 s.
 
 | Option | Why not |
 |---|---|

@@ -48,6 +48,11 @@ In the last run, the scan took 13.6 s against 10.8 s in one without a fault. The
 - **Decoding preceded the restore**, which then waited up to 0.13 s for machines that were slow, but not slow enough to follow. Now the other ranks decode while two restore. That was not timed on machines.
 - Keeping each node's own copy of the probe's state would save the sum, but costs every node 2.6 MB of copies at every checkpoint.
 
+## Random faults
+
+On 8 machines in network namespaces, 36 reconstructions with random schedules, modes, checkpoint intervals and rank counts had killed ranks, killed workers that returned without memory, and nodes that were
+paused again and again. Many faults hit a retry before its first checkpoint. All had the bits and frame counts of a run on one rank, and the cross-checks reported nothing. The mechanism's author wrote the script, so it is no independent test.
+
 ## What stands in the way
 
 - The rounds since the acknowledged checkpoint: five on average, three until it is saved, and its commit.
