@@ -43,3 +43,10 @@ With 9 machines in namespaces, frames of 256 x 256, 20 ms rounds and 20 Mbit/s, 
 | Restart without it | A retry takes 0.7 s, besides the rounds that it loses |
 
 What stands in the way is that a tile's owner cannot change within a sum.
+
+**On 100 machines the stall is far longer.** With 20 Mbit/s for one machine, the gang completed about three rounds in 4.7 s, each in 1.3 to 1.5 s, so no report took effect. The leader's link test then found 4.9% of its packets lost, and straggler
+replacement restarted the gang: 14.8 s against 8.5 s. Without that restart, the remaining rounds at the link's speed would probably have cost about as much again, so it must stay on for gangs that share their work.
+I have not separated the bytes of a tile's owner from retransmission timeouts.
+
+At that size a retry is the cheaper cure, and it comes too late. A node can see within one round that its own link is the cause: its delay is many rounds long while its queues are full. It has no call with which to ask for its replacement.
+By count, such a call would cost one slow round and a retry, or about 2 s.

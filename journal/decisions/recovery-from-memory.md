@@ -45,8 +45,19 @@ In the last run, the scan took 13.6 s against 10.8 s in one without a fault. The
 's state left the shared state.** The engine broadcast its 2.6 MB before the function could start. It is now an array, which one node reads and a dense sum distributes, while another rank restores the object.
   That sum does not wait for a joining node.
 - **A retry knew no speeds.** Every step above waited for a starved machine, and the first rounds of the killed rank's retry took 70 ms. The checkpoint now has the speeds, and the balancer applies them before the first round.
-- **Decoding preceded the restore**, which then waited up to 0.13 s for machines that were slow, but not slow enough to follow. Now the other ranks decode while two restore. That was not timed on machines.
+- **Decoding preceded the restore**, which then waited up to 0.13 s for machines that were slow, but not slow enough to follow. Now the other ranks decode while two restore.
 - Keeping each node's own copy of the probe's state would save the sum, but costs every node 2.6 MB of copies at every checkpoint.
+
+## Result at fa78709b
+
+`facility --scale 0.25` on 100 machines took 8.3 to 8.6 s without a fault, and 9bbc7da 12.6 to 14.3 s, with restarts for stragglers. Each row is one run of each version, and all had the same bits.
+
+| Fault | Now | 9bbc7da | From the retry's launch to its first round, on the median node |
+|---|---|---|---|
+| One machine is cut off | 10.45 s | 15.7 s | 0.36 s |
+| Ten are cut off; six spares join and the gang shrinks to 96 | 10.56 s | 13.9 s | 0.35 s |
+
+The run that was meant to kill a rank had only one attempt, so that fault and repeated cuts remain to be timed.
 
 ## Random faults
 
