@@ -43,7 +43,7 @@ Its reservation may be incomplete, which is how it waits on its predecessor's sl
 slots from other users' tasks, so the job waits for the predecessor to run instead.
 
 The existing rule that one user's ready gang overtakes that user's reservation was widened for loading gangs: any ready gang of at least their priority may. A lower priority may not, because running gangs cannot yet be preempted, and a batch
-of reprocessing would displace a live scan.
+of reprocessing would displace a live scan. [Lending](accounts-and-preemption.md) has since replaced that rule.
 
 The grant of the slots waits for etcd. Sending it first would save one write, but a new leader could then lend slots on which ranks compute.
 

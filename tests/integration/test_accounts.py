@@ -47,7 +47,7 @@ def test_administrator_manages_accounts_whose_guarantee_preempts_any_priority(cl
     assert "does not exist" in cluster.run("account", "delete", "i13", check=False).stderr
 
 
-def test_preempted_gang_resumes_from_its_checkpoint(cluster, tmp_path):
+def test_preempted_gang_resumes_from_its_checkpoint_after_the_leader_is_killed(cluster, tmp_path):
     def count_rounds(gang, _):
         state = {"total": 0}
         for _ in gang.iterate_rounds(2, rank_state=state, checkpoint_interval=1):
@@ -59,7 +59,12 @@ def test_preempted_gang_resumes_from_its_checkpoint(cluster, tmp_path):
     with connect_test_module(cluster, __name__) as client:
         job = client.parallelize([0]).map_gang(count_rounds, 4).submit()
         wait_until(lambda: get_gang_stage(cluster.get_job(job.job_id))["acknowledged_round"] == 1)
-        cluster.run("run", "--ranks", 1, "--priority", 1, "--", "touch", tmp_path / "release")
+        claimant = cluster.submit_program("--ranks", 1, "--priority", 1, "--", "sleep", 600)
+        cluster.wait_for_running_attempt(claimant)
+        cluster.kill_node("coordinator-1")
+        cluster.restart_node("coordinator-1")
+        (tmp_path / "release").touch()
+        cluster.run("job", "cancel", claimant)
         assert job.collect() == [(8, 2)] * 4
 
 
