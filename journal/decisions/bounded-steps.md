@@ -62,6 +62,8 @@ benchmark also read the output: 100 leases of pages expired in one tick (257 ms)
 - **A worker's loss or registration** visits all its resident replicas, which [paging](paged-datasets.md) bounds except for those of jobs.
 - **One reduce task of very many blocks,** and the list of a shuffle's blocks, are each built in one step.
 - **A plan** visits all tasks of its job: 35 to 50 ms for a million.
-- **Deleting a million blocks** has single steps of 107 to 214 ms, in the examination of 1,000 blocks; at half a million it has 22 ms. Disabling the heap's trimming did not remove them. The likely
-  cause is `malloc` sorting the chunks that were freed just before, many of them by the benchmark's own workers. That is not established.
-- **A gang on 3,200 nodes** has steps of 65 to 102 ms, for its launch and for checkpoints of 9,600 replicas.
+- **Deleting a million blocks** has single steps of 66 to 79 ms, and 134 ms with three replicas. The likely cause is `malloc` sorting the chunks that were freed just before, many of them by the
+  benchmark's own workers. That is not established.
+- **Reading an output of a million blocks** had one request of 295 ms, measured before the pages became smaller. It was not attributed; the lease's list of 8 MB is the other candidate.
+- **A gang on 3,200 of 10,000 workers** has steps of 60 to 70 ms for checkpoints of 9,600 replicas, mostly in the block table. Its retry after the loss of 1,000 workers takes 110 to 134 ms: about 50 in the
+  scheduler's pass and 47 in building the launches, which share one step. A hash index of the catalog's workers changed neither measurably.

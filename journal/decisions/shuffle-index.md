@@ -35,7 +35,8 @@ Real processes: three coordinators and four workers of one slot, on a 32-core ho
 | 9bbc7da, 4,000 x 4,000, Python | 77 s | 867 MB | | 1.8 s |
 | Now, 3,000 x 3,000, `bench-storage shuffle` | 6.1 s, with 4,400 probes | 30 MB | 12 ms | 0.031 s |
 
-**10,000 x 10,000 has run only with scripted workers** ([bounded steps](bounded-steps.md)). Real ones would need about 45 CPU minutes, projected from the last row.
+**10,000 x 10,000 has finished only with scripted workers** ([bounded steps](bounded-steps.md)). Four real ones ran its map stage and 5% of its reduce stage, which includes the launch that used to cause the
+elections, without any. The slowest `get_job` took 68 ms.
 
 ## Cost
 
