@@ -74,6 +74,22 @@ At 10 Mbit/s with 1.5 s, another worker's sign of life prevented the fence. Each
 On 100 machines, a killed rank was fenced after 32 ms, the retry waited 146 ms for the other ranks' exit, and its wire-up took 76 ms. The fence and the allocation can share one etcd transaction, so that wait was the engine's largest part.
 It [shortens the exit](path-probes.md#the-abort-after-a-crash) of 3,200 ranks on one host by about 0.1 s, but a killed worker never had it. A retry after a killed rank now starts at once, unless the ranks request GPUs or memory.
 
+## On 100 machines
+
+One run each, beside 8.3 to 8.6 s without a fault. All three resumed from round 90, and the three scans without a fault had no abort.
+
+| Fault | Added time; goal | From the last round to the allocation | Launch | Until the first round |
+|---|---|---|---|---|
+| One machine cut off | 2.0 s; 1.8 s | 1.12 s | 0.18 s | 0.33 s |
+| 10 consecutive machines cut off | 2.1 s; 2.5 s | 1.06 s | 0.18 s | 0.33 s |
+| The leader paused, and a machine cut off | 4.5 s; 3.5 s | About 3.3 s from the fault, estimated from the slots' time in the first run | 0.17 s | 0.38 s |
+
+The rest of each is the rounds since the checkpoint, and the variation between scans.
+
+In the last row, the reason `did not report to the new leader` is the same whether or not a peer's report ended the wait. One must have: without it the election's 2 s and the minimum of 3 s follow each other.
+By the constants, the election takes 2.0 to 2.25 s, loading follows, and the new leader then waits 0.6 s and for every other worker's inventory. A peer's silence of 2.5 s arrives with a heartbeat, after at most 3.0 s.
+The leader's log of that run was not kept. The largest part is the election: 5 missed heartbeats instead of 8 would save 0.75 s, but its false elections have not been measured.
+
 ## Spares
 
 A spare with reserved slots would cost every gang a node. Tasks of lower priority can be evicted at once, so a spare only fetches the program, and the retry prefers it. Its gain is one download, and was not timed.

@@ -12,7 +12,10 @@ The leader sent each node the addresses of all nodes. That is 7 MB for 400 nodes
 | Send the whole list to the nodes of small gangs | A second path, to save about one round trip |
 | **Launch when the list has arrived** | The launch follows the tree's connection and one hop for each level |
 
-The list is a message of its own, ahead of the manifests. In the coordinator's test, the launches of 400 nodes have 51 KB in total. The time on separate machines has not been measured.
+The list is a message of its own, ahead of the manifests. In the coordinator's test, the launches of 400 nodes have 51 KB in total.
+
+On a quiet 32-core host, the wire-up of 200 ranks on 25 workers takes 29.7 to 30.5 ms, against 24.4 to 26.8 ms at 9bbc7da (three alternating medians of 40). The phase that now includes the list rose from 3.6 to 7.1 ms.
+On 100 machines that phase took 30 to 80 ms on the slowest node. Creating the processes before the list would hide part of it, but needs a second source for the rank count, the host's ranks and PMI's mapping, and was not built.
 
 ## Manifests
 

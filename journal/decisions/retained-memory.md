@@ -55,6 +55,27 @@ The gain is small here because a survivor already read its own replica from the 
 
 **What stands in the way** is the age of the acknowledged checkpoint, not the restart. A commit writes three replicas and waits for their fsyncs, and on one host all use one disk.
 
+### On a quiet host
+
+Those projections were too low for two reasons. A checkpoint every 1.7 s is a third of the best interval for a fault a minute, and all replicas shared one disk. They also compared separate runs, which differ by up to 50%
+on a quiet 32-core host: the same formula gave 79% to 106% there. The benchmark now takes both costs from within a run.
+
+Three alternating runs with the [manual's command](../../docs/performance/recovery.md):
+
+| | 9bbc7da | Now |
+|---|---|---|
+| Rank 0's time in four saves | 0.49, 0.26, 0.25 s | 0.41, 0.29, 0.23 s |
+| The slowest rank's restore | 0.23 to 0.29 s | 0.18 to 0.22 s |
+| Speed with checkpoints | 97.6%, 91.4%, 96.4% | 94.6%, 93.5%, 94.9% |
+| Projected speed with a fault a minute | 91%, 87%, 91% | 88%, 88%, 90% |
+
+So the saves are not measurably slower, and the goal is met by the interval, not by retained memory. "Now" includes a [cheaper hash of the replicas](../bugs/storage/torn-checkpoint-overwrite.md), whose gain this noise hides.
+
+## In the simulator
+
+Each simulated node retains one buffer of all input that it has seen, and the production `InputVersions` decides whether a retry may use it. In 800 seeds, 2,448 buffers were reused and 69 refused. Without the blocks in the digest, seed 62 fails.
+Removing the check of which attempt consumed the batches caused no violation in 7 minutes of seeds, so only its unit test covers that. Sizes, expiry and checkpoint files are not modelled.
+
 ## Random faults
 
 A Python gang of 6 ranks read a stream through tasks with random output, kept a window of three retained arrays and had up to three checkpoints pending. It compared the arrays between ranks in each round,

@@ -56,8 +56,6 @@ MUTATIONS = [
              "std::ignore = awaits_answer && has_original_incarnation;"),
     Mutation("retained buffer has the attempt's input", "worker/core/input_versions.cpp",
              "{writer_id, unique_id, part.block().size_bytes(),", "{0 * writer_id, 0 * unique_id,"),
-    Mutation("retained buffer has the checkpoint's consumed batches", "worker/core/input_versions.cpp",
-             "!history_.attempt_ids.contains(saving_attempt_id)", "false"),
 ]
 
 
