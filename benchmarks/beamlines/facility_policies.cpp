@@ -26,6 +26,7 @@ void print_policy(std::string_view name, VirtualOptions options, uint64_t seed_c
     }
     for (const auto& [use, share] : result.shares)
       total.shares[use] += share / static_cast<double>(seed_count);
+    std::ranges::copy(result.pass_seconds, std::back_inserter(total.pass_seconds));
     total.scan_restart_count += result.scan_restart_count;
     total.other_preemption_count += result.other_preemption_count;
     total.end_seconds = std::max(total.end_seconds, result.end_seconds);
@@ -34,7 +35,9 @@ void print_policy(std::string_view name, VirtualOptions options, uint64_t seed_c
              100 * late_count / scan_count, static_cast<double>(total.scan_restart_count) / scan_count,
              total.other_preemption_count / seed_count, total.end_seconds);
   for (const auto& [use, share] : total.shares) fmt::print("  {} {:.1f}%", use, 100 * share);
-  fmt::print("\n");
+  fmt::print("\n  CPU time of a pass: median {:.2f} ms, p99 {:.2f} ms, longest {:.1f} ms\n",
+             1e3 * compute_median(total.pass_seconds), 1e3 * compute_quantile(total.pass_seconds, 0.99),
+             1e3 * compute_quantile(total.pass_seconds, 1));
   const auto print_row = [](const char* title, const auto& samples, double fraction) {
     fmt::print("  {:14}", title);
     for (const auto& [index, values] : samples) fmt::print(" {:6.2f}", compute_quantile(values, fraction));

@@ -1,6 +1,7 @@
 #include "beamlines/virtual_facility.h"
 
 #include <cmath>
+#include <ctime>
 #include <functional>
 #include <map>
 
@@ -80,7 +81,11 @@ class VirtualFacility {
       while (!arrivals_.empty() && arrivals_.begin()->first <= now_)
         arrivals_.extract(arrivals_.begin()).mapped()();
       std::erase_if(jobs_, [this](auto& entry) { return advance_job(entry.first, *entry.second); });
-      apply_decisions(scheduler_.make_decisions(TimePoint() + from_seconds(now_ + 1000)));
+      const std::clock_t start = std::clock();
+      const SchedulingDecisions decisions =
+          scheduler_.make_decisions(TimePoint() + from_seconds(now_ + 1000));
+      result_.pass_seconds.push_back(static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC);
+      apply_decisions(decisions);
     }
     double busy_work = 0;
     for (const auto& [name, work] : result_.shares) busy_work += work;

@@ -27,7 +27,8 @@ struct VirtualResult {
   std::map<std::string, double> shares;
   uint64_t scan_restart_count = 0;
   uint64_t other_preemption_count = 0;
-  double end_seconds = 0;  ///< Of the last job.
+  std::vector<double> pass_seconds;  ///< The CPU time of each call of the scheduler.
+  double end_seconds = 0;            ///< Of the last job.
 };
 
 /// A gang's speed is proportional to its ranks, a launch takes a constant time, and nothing fails.
