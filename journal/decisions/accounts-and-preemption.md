@@ -17,7 +17,8 @@ Each task, gang and reservation has an `EffectivePriority`: guaranteed, or else 
 | **Label the work in each pass** | The cost grows with the jobs of accounts that have a guarantee. Nothing needs storing for a failover |
 
 The same value fixed [an old bug](../bugs/coordinator/borrowers-survive-a-worker-pause.md). The scheduler's CPU time for each placement rose from 7.9 to 9.6 µs to 9.7 to 12.3 µs (`bench-backfill-policies`, 1,400 workers,
-no accounts, three alternating runs on a busy host). The leader needs about 41 µs for a task in all.
+no accounts, three alternating runs on a busy host). On 32 workers and ten cores of a busy host, `bench schedule` started 20,500 and 21,300 empty tasks a second at 9bbc7da, 18,300 and 23,400 now, and
+18,900 and 26,100 with a guarantee of half of the slots. With ten beamlines on 1,400 workers in virtual time, the longest pass took 15 ms, and the slowest 1% 1.4 ms.
 
 **Protection has no state either.** Of the running gangs with three preemptions since their last checkpoint, the oldest that fit the unguaranteed slots are protected. The count follows from the stored attempts.
 
@@ -56,6 +57,8 @@ Wrong guesses:
   turned most of that into lost work, and 1.5% to 3% into kept work.
 
 ## On real processes
+
+The case of the three long acquisitions, once, on a busy host and without accounts: the other user's scans now take 0.3 to 0.6 s during them, and up to 9.7 s while all three long scans are solved.
 
 [The results](../../docs/performance/beamlines.md) miss both goals. They are the two of nine runs that finished within a limit of 300 s, so the others were slower; whether those would have finished was not observed.
 With fixed ranks, a one-rank scan took about 1.7 times as long as on the idle cluster, although it had its slot. In a trace of 60 s on a busy host, ten cores ran 1.2 cores of etcd, 1.1 of gateways and controllers, 0.7 of workers, 0.3 of
