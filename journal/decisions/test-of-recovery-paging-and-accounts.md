@@ -23,15 +23,16 @@ Each fix was checked with the script that had shown the defect. The backend `loc
 
 | Mechanism | Runs | Check |
 |---|---|---|
-| The solver's start during the scan, its recovery from memory and the live schedule | 243 scans with 292 faults on 4 to 6 machines. Kills, pauses, cuts, failovers, disk faults, drains, slow nodes and links hit the loading, the launch, the rounds and the retries | The bits of one rank without faults; no restore below an acknowledged round |
+| The solver's start during the scan, its recovery from memory and the live schedule | 301 scans with 366 faults on 4 to 6 machines. Kills, pauses, cuts, failovers, disk faults, drains, slow nodes and links hit the loading, the launch, the rounds and the retries | The bits of one rank without faults; no restore below an acknowledged round |
 | The same with frames of 512 pixels and 3 modes | 12 | The same bits |
+| A live image of 4,827 by 147 pixels, which is large enough for the prefetch | 3, with two kills, wiped disks, pauses or failovers each | The same bits |
 | The screening during the scan | 60 scans | The frames that the former screening rejects |
 | The live schedule | 17 arrival orders; 40 random scans; 12 profiles of the beam's intensity | The bits of the stored scan, except [with `reuse_probe`](../../docs/live-schedule.md); the batch schedule's error, or a warning |
 | Wrong arithmetic | 7 cases, and 3 scans with a defective helper rank | The worker is named and the image is right. A report is lost if its workers restart while there is no leader, as the manual says |
-| Paged datasets | 768 operations with 14 faults; corrupt pages, drains, a metadata restore, quotas and a second user | A model of the datasets |
+| Paged datasets | 1,424 operations with 26 faults; corrupt pages, drains, a metadata restore, quotas and a second user | A model of the datasets |
 | A job's paged output | 10 jobs with two outputs of 3,072 to 5,500 tasks, 7 of them nondeterministic, with failovers and wiped disks around the commit and the deletion | Exact records, and one version in both outputs |
 | A paged save | 4 pairs of jobs that save 3,000 blocks under one name, with a failover or a cancellation at their end | One winner, whose records are exact, also after another failover |
-| Accounts | 214 jobs of four users, 46 preemptions, 18 faults | Exact output. No job within its guarantee was preempted. It was delayed by at most 3 s, or 13 s with faults |
+| Accounts | 348 jobs of four users, 83 preemptions, 33 faults | Exact output. No job within its guarantee was preempted. It was delayed by at most 3 s, or 13 s with faults |
 | Clients' requests with frequent paging | 120 jobs, 12,233 acknowledged records, 8 scans, 41 faults | The promises. Only programs that break the manual's rules for checkpoints had a wrong output |
 | The archive and result files | 27 other kinds of scan | The same image from the pipeline, the stored scan and the archive |
 | The exposure fit | 8 samples with an absorber or a hole | The error of 9bbc7da |
@@ -47,7 +48,7 @@ In four, late positions made the pipeline use the batch schedule, with its warni
 
 ## Changed tests
 
-The changes from f279343 to 27f1f8bf, and b243501, are as strict as their predecessors or follow an intended change of behaviour, with these exceptions.
+The changes from f279343 to 8b4cee1c, and b243501, are as strict as their predecessors or follow an intended change of behaviour, with these exceptions.
 
 | Test | Verdict | Reason |
 |---|---|---|
@@ -59,4 +60,4 @@ The changes from f279343 to 27f1f8bf, and b243501, are as strict as their predec
 
 ## Not tested
 
-Real machines, GPUs, power loss, gangs of more than 16 ranks, the prefetch of a gang's output beyond its unit tests, paging at the size of a large catalog, and an upgrade with paged datasets or accounts.
+Real machines, GPUs, power loss, gangs of more than 16 ranks, paging at the size of a large catalog, and an upgrade with paged datasets or accounts.
