@@ -35,14 +35,14 @@ inline constexpr SpeedReport kDetachableReport{.item_seconds = 0, .overhead_seco
 /// deterministic: nodes that apply the same reports have the same assignment.
 class WorkBalancer {
  public:
-  /// Every node starts as a relay with its home groups, except the `joining_nodes`, which start as followers.
-  /// Each of their groups needs another holder.
+  /// Every node starts as a relay with its home groups, except the `joining_nodes`, which start as followers,
+  /// and the `detached_nodes`. Each of their groups that has items needs another holder.
   ///
   /// A follower gets no work while its report is missing. It is detached once more than
   /// `maximum_missed_report_count` in a row are, if the latest is kDetachableReport.
   WorkBalancer(std::span<const WorkGroup> groups, uint32_t node_count,
                uint32_t maximum_missed_report_count = UINT32_MAX,
-               std::span<const uint32_t> joining_nodes = {});
+               std::span<const uint32_t> joining_nodes = {}, std::span<const uint32_t> detached_nodes = {});
 
   /// Updates the roles and the assignment. `reports` has an element for each node.
   void apply_reports(std::span<const SpeedReport> reports);

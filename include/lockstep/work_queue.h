@@ -40,7 +40,9 @@ struct WorkOptions {
   /// The others need nothing more from a follower that has started the round this many after its last one
   /// with terms. It is not detached earlier.
   uint32_t pending_round_count = 1;
-  std::vector<uint32_t> joining_nodes;  ///< See WorkBalancer.
+  // See WorkBalancer.
+  std::vector<uint32_t> joining_nodes;
+  std::vector<uint32_t> detached_nodes;
 };
 
 /// Gives each item of a round to exactly one node. The nodes start with the assignment of a WorkBalancer. A

@@ -40,10 +40,11 @@ class SyntheticScanTest : public testing::Test {
     for (Position& position : scan_.positions) position = {factor * position.row, factor * position.column};
   }
 
-  void expect_same_result_on_other_nodes(uint64_t restored_round, const SolverResult& expected) {
+  void expect_same_result_on_other_nodes(uint64_t restored_round, const SolverResult& expected,
+                                         const std::vector<uint32_t>& placement = {1, 2, 1}) {
     stage_.restored_round = restored_round;
     parameters_.checkpoint_interval = 0;
-    const SolverResult result = reconstruct_scan({1, 2, 1});
+    const SolverResult result = reconstruct_scan(placement);
     const auto get_fields = [](const SolverResult& value) {
       return std::tie(value.object, value.probe, value.positions, value.error_history, value.model,
                       value.warnings);
@@ -121,6 +122,17 @@ TEST_F(SyntheticScanTest, SelectsTheSameModelForEveryRankCountAndRestoresIt) {
   parameters_ = {.round_count = 30, .checkpoint_interval = 25};
   const SolverResult expected = reconstruct_scan({3});
   for (const uint64_t restored_round : {0, 25}) expect_same_result_on_other_nodes(restored_round, expected);
+}
+
+TEST_F(SyntheticScanTest, SelectsTheSameModelIfSomeNodesRunNoTrial) {
+  parameters_ = {.round_count = 10,
+                 .checkpoint_interval = 0,
+                 .probe_mode_count = 1,
+                 .position_mode = PositionMode::kWhole};
+  const SolverResult expected = reconstruct_scan();
+  std::vector<uint32_t> placement(15, 1);
+  placement[3] = placement[13] = 2;
+  expect_same_result_on_other_nodes(0, expected, placement);
 }
 
 TEST_F(SyntheticScanTest, RunsNoTrialAfterAGoodFitWithAGivenProbe) {

@@ -66,7 +66,8 @@ double WorkBalancer::Node::get_expected_item_seconds() const {
 }
 
 WorkBalancer::WorkBalancer(std::span<const WorkGroup> groups, uint32_t node_count,
-                           uint32_t maximum_missed_report_count, std::span<const uint32_t> joining_nodes)
+                           uint32_t maximum_missed_report_count, std::span<const uint32_t> joining_nodes,
+                           std::span<const uint32_t> detached_nodes)
     : groups_(groups.begin(), groups.end()),
       nodes_(node_count),
       roles_(node_count, NodeRole::kRelay),
@@ -80,9 +81,11 @@ WorkBalancer::WorkBalancer(std::span<const WorkGroup> groups, uint32_t node_coun
   }
   for (Node& node : nodes_) node.item_count = node.home_item_count;
   for (const uint32_t index : joining_nodes) roles_.at(index) = NodeRole::kFollower;
+  for (const uint32_t index : detached_nodes) roles_.at(index) = NodeRole::kDetached;
   for (const WorkGroup& group : groups) {
-    LOCKSTEP_CHECK(std::ranges::any_of(group.get_holders(),
-                                       [&](uint32_t holder) { return adds_terms(roles_[holder]); }));
+    LOCKSTEP_CHECK(group.item_count == 0 || std::ranges::any_of(group.get_holders(), [&](uint32_t holder) {
+                     return adds_terms(roles_[holder]);
+                   }));
   }
 }
 
@@ -262,7 +265,7 @@ std::array<uint32_t, kMaximumHolderCount> WorkBalancer::get_item_counts(size_t g
     remaining_count -= counts[index];
     if (greatest_index == SIZE_MAX || shares[index] > shares[greatest_index]) greatest_index = index;
   }
-  counts[greatest_index] += remaining_count;
+  if (remaining_count > 0) counts[greatest_index] += remaining_count;
   return counts;
 }
 

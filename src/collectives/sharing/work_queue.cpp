@@ -60,7 +60,8 @@ void update_average(double& average, double sample) {
 
 WorkQueue::WorkQueue(std::span<const WorkGroup> groups, uint32_t node_count, uint32_t node_index,
                      std::span<const uint32_t> item_ids, const WorkOptions& options)
-    : balancer_(groups, node_count, options.maximum_missed_report_count, options.joining_nodes),
+    : balancer_(groups, node_count, options.maximum_missed_report_count, options.joining_nodes,
+                options.detached_nodes),
       node_index_(node_index),
       options_(options),
       thresholds_(options.has_delayed_sums ? Thresholds{0.4, 0.3, 0.15} : Thresholds{0.25, 0.15, 0.08}) {

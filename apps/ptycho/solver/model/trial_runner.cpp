@@ -1,6 +1,7 @@
 #include "ptycho/solver/model/trial_runner.h"
 
 #include "ptycho/solver/model/propagation.h"
+#include "ptycho/solver/model/trial_frames.h"
 #include "ptycho/solver/rounds/reconstruction.h"
 
 namespace lockstep::ptycho {
@@ -62,12 +63,14 @@ Result<std::vector<TrialResult>> run_trials(Gang& gang, const TrialSample& sampl
   // A fitted exposure would hide a part of a wrong model's error.
   state.rule.first_exposure_round = UINT32_MAX;
   state.held_out_frame_count = sample.node_held_out_count;
+  state.known_layout.detached_nodes = list_nodes_without_trials(gang.communicator());
   LOCKSTEP_ASSIGN_OR_RETURN(Reconstruction reconstruction,
                             Reconstruction::create(gang.communicator(), state));
   std::vector<TrialResult> results(trial_count);
   for (size_t index = 0; index < trial_count; ++index) {
     LOCKSTEP_RETURN_IF_ERROR(reconstruction.start_from_probe(gang.rank() == 0 ? make_probe(index) : Probe()));
     const auto run_rounds = [&]() -> Status {
+      if (reconstruction.is_detached()) return reconstruction.leave_rounds();
       while (reconstruction.get_round() < options.round_count) {
         LOCKSTEP_RETURN_IF_ERROR(reconstruction.compute_gradients().status());
         LOCKSTEP_RETURN_IF_ERROR(reconstruction.apply_gradients());
@@ -78,8 +81,11 @@ Result<std::vector<TrialResult>> run_trials(Gang& gang, const TrialSample& sampl
     LOCKSTEP_RETURN_IF_ERROR(reconstruction.run_on_team(run_rounds));
     const double error_factor =
         static_cast<double>(sample.frames.scan.frame_count) / static_cast<double>(sample.held_out_count);
-    results[index].error = reconstruction.get_final_error() * error_factor;
-    results[index].fitted_error = reconstruction.get_fitted_error() * error_factor / (error_factor - 1);
+    std::array errors{reconstruction.get_final_error(), reconstruction.get_fitted_error()};
+    if (!state.known_layout.detached_nodes.empty())
+      LOCKSTEP_RETURN_IF_ERROR(gang.communicator().broadcast(std::span<double>(errors), 0));
+    results[index].error = errors[0] * error_factor;
+    results[index].fitted_error = errors[1] * error_factor / (error_factor - 1);
     if (gang.rank() == 0) {
       results[index].halfway_error = state.error_history[options.round_count / 2] * error_factor;
       results[index].probe = convert_to_probe(state.probe, state.frames.scan.frame_shape);

@@ -3,6 +3,7 @@
 #include <array>
 #include <cmath>
 
+#include "ptycho/solver/model/trial_frames.h"
 #include "ptycho/solver/node_memory.h"
 
 namespace lockstep::ptycho {
@@ -100,25 +101,6 @@ bool is_held_out(Position position) {
   return hash % kHeldOutPeriod == 0;
 }
 
-/// Collective over the node. Returns a copy of the frames with `indices`, whose positions start at `offset`.
-Result<NodeFrames> copy_frames(Communicator& communicator, const NodeFrames& frames,
-                               std::span<const size_t> indices, Position offset) {
-  NodeFrames copy{.scan = frames.scan, .kernel_kind = frames.kernel_kind};
-  NodeArrayAllocator allocator;
-  allocator.add_array(copy.positions, indices.size());
-  allocator.add_array(copy.pixels, indices.size() * frames.get_frame_size_bytes());
-  LOCKSTEP_ASSIGN_OR_RETURN(copy.buffer, allocator.allocate_arrays(communicator));
-  const IndexRange part =
-      get_equal_part(indices.size(), communicator.local_rank(), communicator.local_rank_count());
-  for (size_t index = part.begin; index < part.end; ++index) {
-    const Position position = frames.positions[indices[index]];
-    copy.positions[index] = {position.row - offset.row, position.column - offset.column};
-    std::copy_n(frames.get_pixels(indices[index]), frames.get_frame_size_bytes(), copy.get_pixels(index));
-  }
-  LOCKSTEP_RETURN_IF_ERROR(communicator.node_barrier());
-  return copy;
-}
-
 }  // namespace
 
 Result<TrialSample> select_trial_sample(Communicator& communicator, const NodeFrames& frames,
@@ -129,16 +111,22 @@ Result<TrialSample> select_trial_sample(Communicator& communicator, const NodeFr
   for (size_t index = 0; index < frames.positions.size(); ++index) {
     if (!window.intersect(grid.get_cell(frames.positions[index])).is_empty()) indices.push_back(index);
   }
-  const auto held_out = std::ranges::stable_partition(
-      indices, [&](size_t index) { return !is_held_out(frames.positions[index]); });
-  TrialSample sample{.node_held_out_count = held_out.size()};
+  TrialSample sample;
+  LOCKSTEP_ASSIGN_OR_RETURN(sample.frames, spread_trial_frames(communicator, frames, indices, is_held_out));
+  const std::span<Position> positions = sample.frames.positions;
+  sample.node_held_out_count = std::ranges::count_if(positions, is_held_out);
+  std::array<uint64_t, 2> counts{};
+  if (communicator.local_rank() == 0) counts = {positions.size(), sample.node_held_out_count};
+  LOCKSTEP_RETURN_IF_ERROR(communicator.allreduce<uint64_t>(counts, Reduction::kSum));
+
   const double cell_side = grid.get_cell_side();
   const Position offset{window.row * cell_side, window.column * cell_side};
-  LOCKSTEP_ASSIGN_OR_RETURN(sample.frames, copy_frames(communicator, frames, indices, offset));
-
-  std::array<uint64_t, 2> counts{};
-  if (communicator.local_rank() == 0) counts = {indices.size(), held_out.size()};
-  LOCKSTEP_RETURN_IF_ERROR(communicator.allreduce<uint64_t>(counts, Reduction::kSum));
+  // The allreduce has followed every rank's count.
+  if (communicator.local_rank() == 0) {
+    for (Position& position : positions)
+      position = {position.row - offset.row, position.column - offset.column};
+  }
+  LOCKSTEP_RETURN_IF_ERROR(communicator.node_barrier());
   ScanSummary& scan = sample.frames.scan;
   scan.frame_count = counts[0];
   sample.held_out_count = counts[1];

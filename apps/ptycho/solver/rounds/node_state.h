@@ -48,6 +48,7 @@ struct KnownLayout {
   std::vector<std::optional<uint32_t>> node_shares;  ///< Empty if each node has the share of its own index.
   std::vector<uint32_t> joining_nodes;               ///< They start the rounds late, as followers.
   std::vector<SpeedReport> speeds;                   ///< For each node, or empty. Zero for a joining one.
+  std::vector<uint32_t> detached_nodes;              ///< In a trial, those without frames that take no part.
 };
 
 /// What the retired frames of the live schedule contribute to one array: `weights` to its preconditioner, and

@@ -11,8 +11,6 @@
 namespace lockstep::ptycho {
 namespace {
 
-/// With fewer frames, the cache misses and the merge of a rank's private sums cost more than its frames.
-constexpr size_t kMinimumFramesPerRank = 16;
 /// About the time of one frame. An idle virtual CPU needs as long to wake.
 constexpr Duration kSpinDuration = std::chrono::microseconds(300);
 
@@ -35,14 +33,14 @@ void NodeTeam::Futex::wake_ranks() {
   if (sleeping_rank_count > 0) syscall(SYS_futex, &value, FUTEX_WAKE, INT_MAX);
 }
 
-Result<NodeTeam> NodeTeam::create(Communicator& communicator, size_t frame_count) {
+Result<NodeTeam> NodeTeam::create(Communicator& communicator, size_t maximum_rank_count) {
   NodeTeam team;
   team.local_rank_ = communicator.local_rank();
   LOCKSTEP_ASSIGN_OR_RETURN(const size_t core_count, compute_node_core_count(communicator));
   NodeArrayAllocator allocator;
   allocator.add_value(team.counters_);
   allocator.add_array(team.parts_,
-                      std::clamp<size_t>(frame_count / kMinimumFramesPerRank, 1,
+                      std::clamp<size_t>(maximum_rank_count, 1,
                                          std::min<size_t>(communicator.local_rank_count(), core_count)));
   LOCKSTEP_ASSIGN_OR_RETURN(team.buffer_, allocator.allocate_arrays(communicator));
   return team;

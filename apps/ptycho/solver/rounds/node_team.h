@@ -10,8 +10,9 @@ namespace lockstep::ptycho {
 /// a CPU delays the others by at most that item.
 class NodeTeam {
  public:
-  /// Collective over the node. The team has a rank for each core that `frame_count` frames can use.
-  static Result<NodeTeam> create(Communicator& communicator, size_t frame_count);
+  /// Collective over the node. The team has a rank for each core, up to `maximum_rank_count`, but at least
+  /// one.
+  static Result<NodeTeam> create(Communicator& communicator, size_t maximum_rank_count);
 
   uint32_t get_rank_count() const { return static_cast<uint32_t>(parts_.size()); }
   bool is_member() const { return local_rank_ < parts_.size(); }

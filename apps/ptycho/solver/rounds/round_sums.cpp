@@ -37,7 +37,11 @@ WorkQueue make_work_queue(const Communicator& communicator, const NodeState& sta
   std::iota(item_ids.begin(), item_ids.end(), 0);
   const WorkGroup group{.item_count = static_cast<uint32_t>(item_ids.size()),
                         .holders = {communicator.node_index()}};
-  return {{&group, 1}, communicator.node_count(), communicator.node_index(), item_ids};
+  return {{&group, 1},
+          communicator.node_count(),
+          communicator.node_index(),
+          item_ids,
+          {.detached_nodes = state.known_layout.detached_nodes}};
 }
 
 }  // namespace

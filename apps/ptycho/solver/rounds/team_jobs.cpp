@@ -8,6 +8,10 @@
 namespace lockstep::ptycho {
 namespace {
 
+/// With fewer frames, the cache misses and the merge of a rank's private sums cost more than its frames.
+constexpr size_t kMinimumFramesPerRank = 16;
+/// In a trial, the cores have no other work.
+constexpr size_t kMinimumTrialFramesPerRank = 5;
 /// Of the rows of an array. More parts than ranks, so that a delayed rank delays no other.
 constexpr size_t kPartCount = 16;
 /// The longest time for which the first rank sleeps without polling.
@@ -39,7 +43,10 @@ TeamJobs::TeamJobs(Communicator& communicator, std::span<const NodeState> views,
 
 Result<TeamJobs> TeamJobs::create(Communicator& communicator, std::span<const NodeState> views) {
   const NodeState& state = views.front();
-  LOCKSTEP_ASSIGN_OR_RETURN(NodeTeam team, NodeTeam::create(communicator, state.frames.positions.size()));
+  const size_t rank_frame_count =
+      state.held_out_frame_count ? kMinimumTrialFramesPerRank : kMinimumFramesPerRank;
+  LOCKSTEP_ASSIGN_OR_RETURN(NodeTeam team,
+                            NodeTeam::create(communicator, state.frames.positions.size() / rank_frame_count));
   TeamJobs jobs(communicator, views, std::move(team));
   if (jobs.team_.is_member()) {
     jobs.processors_.reserve(views.size());
