@@ -90,3 +90,17 @@ The second needs three more copies of the tile's code for about 2%, and was not 
 With 32 busy Zen 3 cores, three modes with refined positions cost 3.3 single-mode frames at a side of 128, 2.9 to 4.2 at 256 and 5.1 to 5.8 at 512. The solver on an overloaded Zen 4 host had 4.0 to 5.0 at 256.
 Instructions explain the first figure, and memory the others. A frame of 256 x 256 touches 1.5 MB each of waves, probe and probe sums, and 0.5 MB each of object, patch and object sums, while a busy core's share of the L3 cache is 2 to 4 MB.
 The probe's gradient adds 9% at 128 and 34% at 256. Untried: taking it from a rotating subset of the frames, fusing the filters, and skipping the adjoint for rows outside the beam.
+
+## Only the beam's terms
+
+The kernel omitted the terms outside the beam, but stored zeros for them, and the adjoint filtered the whole frame. It now reports the blocks of each row that have terms. The adjoint and the position's term take the rectangle around them, with a margin of zeros
+that makes the cyclic filter give the same bits. That is 36% of the presets' frame of 256 x 256. One call also filters all lines, with the next line's vertical filter between a line's stores and its unaligned loads.
+
+Paired times of three modes with refined positions, relative to the earlier code, with eight threads on an overloaded Zen 4 host:
+
+| Beam | AVX-512 | AVX2 |
+|---|---|---|
+| The presets' | 0.90; 0.97 in a second run | 0.92 |
+| 2.5 times as wide, which fills the frame | 1.04; 1.01 | |
+
+So the rectangle gains, and the order of the filters, in which I had suspected a stall of store forwarding, gains nothing. On 100 machines a frame with three modes costs 4.05 single-mode frames. A side of 512 was not measured again.

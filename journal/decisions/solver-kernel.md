@@ -261,3 +261,16 @@ horizontal pass of rows outside the beam (4%), after which a frame would no long
 On a quiet 32-core Zen 3 host with all cores busy, the bound and the exposure's sum together changed a single-mode frame from 342 to 331 us at a side of 256, and **from 77.8 to 80.2 us at 128** (medians of six alternating runs).
 At 512 it went from 2,546 to 2,563 us, and with the probe's gradient from 3,132 to 2,860. At 128 the beam leaves almost no block dark, so the bound only adds instructions, and the flags had skipped some sums. Omitting it where few blocks are dark is untried.
 A run whose three-mode variants were longer had suggested 25% more at 512: the processes are not synchronized, so one variant's memory traffic slows the others.
+
+## One call for each slab
+
+At a side of 128 a row has eight blocks, and a third of the instructions of its forward pass were the call and its addresses. The forward horizontal pass now takes a whole slab. With one mode, so do the backward pass and the object's terms, with a constant width, and
+a row that the beam fills skips the bound. Paired times with eight threads on an overloaded Zen 4 host, relative to the code before:
+
+| | AVX2 | AVX-512 |
+|---|---|---|
+| 128, cold data | 0.99 | 0.94 |
+| 256 | 1.00 | 0.98 |
+
+A frame of 256 x 256 needs at least 77 vector operations for each pixel's two split-radix transforms with fused multiply-adds, and 24 pointwise ones. At Zen 4's 32 lanes a cycle that is 57 us, against 134 to 235 us on the test machines.
+FFTW's time is no bound: the AVX-512 kernel takes half of it.

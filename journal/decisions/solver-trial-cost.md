@@ -11,9 +11,18 @@ With its supplied probe and three modes, the Siemens star's trials took as long 
 
 All 57 random scans with a given probe and mirrored, swapped or negated axes got the same axes with and without that screening.
 
-Trials still run after the rounds, on the few nodes that own the sample. Dividing a trial's 256 frames between more nodes would gain little: by arithmetic, three modes of 256 x 256 take about 50 ms a round
-on four cores, and their sums 20 ms on a link of 165 MB/s. Independent trials on separate nodes need a communicator of one node. Neither that nor
-inheriting the previous scan's decisions is built.
+## Which nodes run a trial
+
+The sample lay on the few nodes that own its area, and every node of the gang took part in each synchronous round's sum of the probe. By arithmetic, three modes of 256 x 256 take about 50 ms a round
+on four cores, and their sums 20 ms on a link of 165 MB/s.
+
+| Option | Outcome |
+|---|---|
+| All nodes share the 256 frames | Not built. The probe's sum over 400 nodes waits for the slowest one in every round |
+| **Twelve nodes share them, and the others are detached** | Chosen. A node of `facility` gets 21 frames, and a rank at least 5 instead of 16 |
+| Independent trials on separate groups of nodes | Not built. A sub-communicator has no node transport, and each search would have to list its trials in advance. It would shorten a correct scan's 400 rounds of trials to three steps of 40 |
+
+The sums are integers, so every decision keeps its bits. The twelve nodes do not share frames, so one slow machine among them slows the trials. Trials still follow the rounds, and the previous scan's decisions are not inherited.
 
 ## Undecided scales
 
