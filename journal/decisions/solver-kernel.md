@@ -264,7 +264,7 @@ A run whose three-mode variants were longer had suggested 25% more at 512: the p
 
 ## One call for each slab
 
-At a side of 128 a row has eight blocks, and a third of the instructions of its forward pass were the call and its addresses. The forward horizontal pass now takes a whole slab. With one mode, so do the backward pass and the object's terms, with a constant width, and
+At a side of 128 a row has eight blocks, and about a sixth of the instructions of its forward pass with AVX2 were the call and its addresses. The forward horizontal pass now takes a whole slab. With one mode, so do the backward pass and the object's terms, with a constant width, and
 a row that the beam fills skips the bound. Paired times with eight threads on an overloaded Zen 4 host, relative to the code before:
 
 | | AVX2 | AVX-512 |

@@ -37,7 +37,7 @@ are messages of the probe's sum. A few samples of the tunnel below our connectio
 | Option | Outcome |
 |---|---|
 | CUBIC on our connections; pacing at 40 MB/s | 5 and 6 stalls in a scan, against 4 |
-| An empty message on each link of the probe's trees in every round | 1.2 +- 0.4 ms more in each round, and no fewer stalls |
+| An empty message on each link of the probe's trees in every round | 1.2 +- 0.4 ms more in each round. Stalls were too rare on that set to show a gain |
 | Two trees for the probe | Not built. Half of the stalled links also had messages of the object behind them |
 | The receiver asks for what it lacks | Not built. An owner of counted tiles does not know who is late, and in a stall every node waits |
 | The sender repeats a late message through a third node at once | Not built. It doubles the traffic of a slow link |
