@@ -9,21 +9,15 @@
 namespace lockstep::ptycho {
 namespace {
 
+/// A trial's rounds are synchronous, so with more nodes its sums would take longer than its frames.
 constexpr uint32_t kMaximumTrialNodeCount = 12;
-
-bool runs_trials(const Communicator& communicator, uint32_t node_index) {
-  // On one host, consecutive nodes are bound to one core. Between hosts, they already have links.
-  const uint32_t stride =
-      is_single_host(communicator) ? std::max(communicator.node_count() / kMaximumTrialNodeCount, 1u) : 1;
-  return node_index % stride == 0 && node_index / stride < kMaximumTrialNodeCount;
-}
 
 /// Returns the index of each node's first frame in the whole sample, and then `frame_count`.
 std::vector<uint64_t> compute_destination_offsets(const Communicator& communicator, uint64_t frame_count) {
   std::vector<uint64_t> offsets{0};
   for (uint32_t node = 0; node < communicator.node_count(); ++node)
     offsets.push_back(offsets.back() +
-                      (runs_trials(communicator, node) ? communicator.node_rank_counts()[node] : 0));
+                      (node < kMaximumTrialNodeCount ? communicator.node_rank_counts()[node] : 0));
   const uint64_t rank_count = offsets.back();
   for (uint64_t& offset : offsets) offset = offset * frame_count / rank_count;
   return offsets;
@@ -105,21 +99,17 @@ Status exchange_records(Communicator& communicator, ByteSpan sent, std::span<con
 
 }  // namespace
 
-std::vector<uint32_t> list_nodes_without_trials(const Communicator& communicator) {
-  std::vector<uint32_t> nodes(communicator.node_count());
-  std::iota(nodes.begin(), nodes.end(), 0);
-  std::erase_if(nodes, [&](uint32_t node) { return runs_trials(communicator, node); });
-  return nodes;
-}
-
-Result<NodeFrames> spread_trial_frames(Communicator& communicator, const NodeFrames& frames,
-                                       std::span<const size_t> indices, bool (*comes_last)(Position)) {
+Result<TrialFrames> spread_trial_frames(Communicator& communicator, const NodeFrames& frames,
+                                        std::span<const size_t> indices, bool (*comes_last)(Position)) {
   const uint32_t own_node = communicator.node_index();
   std::vector<uint64_t> source_offsets(communicator.node_count() + 1);
   if (communicator.local_rank() == 0) source_offsets[own_node + 1] = indices.size();
   LOCKSTEP_RETURN_IF_ERROR(communicator.allreduce<uint64_t>(source_offsets, Reduction::kSum));
   std::partial_sum(source_offsets.begin(), source_offsets.end(), source_offsets.begin());
-  const std::vector<uint64_t> offsets = compute_destination_offsets(communicator, source_offsets.back());
+  // On one host, the sums of more nodes cost more than their cores gain.
+  const std::vector<uint64_t> offsets =
+      is_single_host(communicator) ? source_offsets
+                                   : compute_destination_offsets(communicator, source_offsets.back());
   const size_t frame_count = offsets[own_node + 1] - offsets[own_node];
 
   NodeFrames copy{.scan = frames.scan, .kernel_kind = frames.kernel_kind};
@@ -146,7 +136,11 @@ Result<NodeFrames> spread_trial_frames(Communicator& communicator, const NodeFra
     }
   }
   LOCKSTEP_RETURN_IF_ERROR(communicator.node_barrier());
-  return copy;
+  TrialFrames result{std::move(copy)};
+  for (uint32_t node = 1; node < communicator.node_count(); ++node) {
+    if (offsets[node] == offsets[node + 1]) result.unused_nodes.push_back(node);
+  }
+  return result;
 }
 
 }  // namespace lockstep::ptycho

@@ -5,14 +5,15 @@
 
 namespace lockstep::ptycho {
 
-/// Returns the nodes that run no trial. A trial's rounds are synchronous, so with more nodes its sums would
-/// take longer than its frames. See journal/decisions/solver-trial-cost.md.
-std::vector<uint32_t> list_nodes_without_trials(const Communicator& communicator);
+struct TrialFrames {
+  NodeFrames frames;
+  std::vector<uint32_t> unused_nodes;  ///< Those without a frame, except node 0.
+};
 
-/// Collective. Divides copies of the own frames with `indices` of all nodes between the nodes that run the
-/// trials, in proportion to their ranks. On each node, the frames for whose position `comes_last` holds
-/// follow the others.
-Result<NodeFrames> spread_trial_frames(Communicator& communicator, const NodeFrames& frames,
-                                       std::span<const size_t> indices, bool (*comes_last)(Position));
+/// Collective. Copies the own frames with `indices` of all nodes. Between machines, it divides them between
+/// the first nodes, in proportion to their ranks. On each node, the frames for whose position `comes_last`
+/// holds follow the others. See journal/decisions/solver-trial-cost.md.
+Result<TrialFrames> spread_trial_frames(Communicator& communicator, const NodeFrames& frames,
+                                        std::span<const size_t> indices, bool (*comes_last)(Position));
 
 }  // namespace lockstep::ptycho

@@ -1,7 +1,6 @@
 #include "ptycho/solver/model/trial_runner.h"
 
 #include "ptycho/solver/model/propagation.h"
-#include "ptycho/solver/model/trial_frames.h"
 #include "ptycho/solver/rounds/reconstruction.h"
 
 namespace lockstep::ptycho {
@@ -63,7 +62,7 @@ Result<std::vector<TrialResult>> run_trials(Gang& gang, const TrialSample& sampl
   // A fitted exposure would hide a part of a wrong model's error.
   state.rule.first_exposure_round = UINT32_MAX;
   state.held_out_frame_count = sample.node_held_out_count;
-  state.known_layout.detached_nodes = list_nodes_without_trials(gang.communicator());
+  state.known_layout.detached_nodes = sample.unused_nodes;
   LOCKSTEP_ASSIGN_OR_RETURN(Reconstruction reconstruction,
                             Reconstruction::create(gang.communicator(), state));
   std::vector<TrialResult> results(trial_count);

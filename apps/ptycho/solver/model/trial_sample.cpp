@@ -111,8 +111,9 @@ Result<TrialSample> select_trial_sample(Communicator& communicator, const NodeFr
   for (size_t index = 0; index < frames.positions.size(); ++index) {
     if (!window.intersect(grid.get_cell(frames.positions[index])).is_empty()) indices.push_back(index);
   }
-  TrialSample sample;
-  LOCKSTEP_ASSIGN_OR_RETURN(sample.frames, spread_trial_frames(communicator, frames, indices, is_held_out));
+  LOCKSTEP_ASSIGN_OR_RETURN(TrialFrames copy,
+                            spread_trial_frames(communicator, frames, indices, is_held_out));
+  TrialSample sample{.frames = std::move(copy.frames), .unused_nodes = std::move(copy.unused_nodes)};
   const std::span<Position> positions = sample.frames.positions;
   sample.node_held_out_count = std::ranges::count_if(positions, is_held_out);
   std::array<uint64_t, 2> counts{};

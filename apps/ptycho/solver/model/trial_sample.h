@@ -6,9 +6,10 @@
 namespace lockstep::ptycho {
 
 struct TrialSample {
-  NodeFrames frames;               ///< A copy, not yet placed. A node's held-out frames are its last ones.
-  size_t node_held_out_count = 0;  ///< Frames that a trial predicts but does not fit.
-  uint64_t held_out_count = 0;     ///< On all nodes.
+  NodeFrames frames;  ///< A copy, not yet placed. A node's held-out frames are its last ones.
+  std::vector<uint32_t> unused_nodes;  ///< As in TrialFrames. They take no part in the rounds.
+  size_t node_held_out_count = 0;      ///< Frames that a trial predicts but does not fit.
+  uint64_t held_out_count = 0;         ///< On all nodes.
   ErrorScale error_scale;
 
   /// A scan of very few frames may lack fitted or held-out ones.
