@@ -19,8 +19,18 @@ on four cores, and their sums 20 ms on a link of 165 MB/s.
 | Option | Outcome |
 |---|---|
 | All nodes share the 256 frames | Not built. The probe's sum over 400 nodes waits for the slowest one in every round |
-| **Twelve nodes share them, and the others are detached** | Chosen. A node of `facility` gets 21 frames, and a rank at least 5 instead of 16 |
+| **Twelve nodes share them, and the others are detached** | Chosen between machines. A node of `facility` gets 21 frames, and a rank at least 5 instead of 16 |
 | Independent trials on separate groups of nodes | Not built. A sub-communicator has no node transport, and each search would have to list its trials in advance. It would shorten a correct scan's 400 rounds of trials to three steps of 40 |
+
+Seconds of the trials on a busy host, for scans with `--background 20 --rounds 100`, which need many. All runs of a row gave the same bits.
+
+| Gang | Before | Frames on up to twelve nodes | Frames on their owners, other nodes detached |
+|---|---|---|---|
+| 8 nodes with one core each, 256 x 256 | 58.1, and two runs that were ended after about 33 | 29.2, 30.2 | |
+| 30 nodes that share 10 cores, 128 x 128 | 5.1, 5.1 | 6.3, 6.5 | |
+| The same on 20 cores with other load | 7.2 | | 6.6 |
+
+I had expected a gain on one host too. There the frames now stay on their owners. **Nothing here was measured on separate machines.**
 
 The sums are integers, so every decision keeps its bits. The twelve nodes do not share frames, so one slow machine among them slows the trials. Trials still follow the rounds, and the previous scan's decisions are not inherited.
 
