@@ -91,3 +91,45 @@ no wrong positions for either, also with `has_pandabox`. Seed 222282 is a kept r
 
 With the narrowed checker, the simulator's seeds 1,000 to 6,999 have one violation, of a check that did not change. In seed 2670 the leader replaces a worker without a recent fault as a straggler,
 for a packet loss of 1.2%, while other workers have faults. [It was a defect](../bugs/gangs/one-lossy-link-blames-its-reporter.md).
+
+## Changes from f279343 to 9df23b5
+
+| Test | Change | Verdict |
+|---|---|---|
+| `simulated_worker.cpp` | A slow link's queue always gives two workers a sign of life | **Weaker**: see below |
+| `cause_checker.cpp` | A priority, a guarantee or a larger rank count justifies an abort | **Weaker**, as preemption requires. It checks the priorities. The other two reasons pass for any gang once any account exists, without a check of the guarantee or the gang's range |
+| `slow_link_trial.py` | 99 rounds instead of 1,500, five times the bytes in each, and runs at 10, 3 and 1 Mbit/s until one detaches a node | **Weaker**. The workload changed after a timeout, two missed detachments passed, and the limit could precede the rounds |
+| `memory_recovery_trial.py` | 99 rounds instead of 900, smaller frames, limited links | The same faults and assertions, but **narrower**: the trials after the rounds no longer follow a retry from memory |
+| `replica_placement_test.cpp` | 3 and 8 times the sets for 100 and 404 workers; 3 substitutes instead of at least 7; a smaller span of two replicas | Right for [the new placement](replica-placement.md), with exact counts and a new bound on peers. **Narrower**: no test counts the 8 substitutes of up to 40 workers. The span of three replicas is unchanged |
+| The two fence-timeout tests | Replaced by `EarlyFencingTest` | Stricter: 1.1 s to the retry instead of 1.5 s to the fence, default settings, racks, and closer pauses. A gang without a checkpoint is no longer fenced early, by design |
+| `scenario.cpp`, `simulation_test.cpp`, the other models | Paging, accounts, retained buffers, and early fencing in all seeds | Stricter. The seed counts and timeouts are unchanged. New draws give each seed another history, so old seed numbers reproduce nothing |
+| `reservation_test.cpp`, `rank_resources_test.cpp`, `test_scheduling.py` | The reservation has priority 1 | Right for the new rule, with the same assertions. A reservation no longer holds slots against its own priority. Two expected failures pass |
+| `starvation_test.cpp` | Another user's gang starts on a reservation without input | Right for that rule. It adds that the reservation is first once it is ready, and **drops** the case of the same user's ready reservation |
+| `open_input_property_test.cpp` | 1,000 more seeds with accounts | Stricter. The first 2,000 have the same draws, and allow no new preemption |
+| `health_service_test.cpp` | Tasks wait instead of a gang | Right: that gang would now preempt |
+| `worker_machine_test.cpp` | A gang's failure is kept until its job's release | Stricter in time. The assertion of `gang_released` after the registration is gone with that report |
+| `failover_state_test.cpp` | An expected failure passes, with no resident datasets | Right, and it also checks a paged-out name after a failover |
+| `record_writer_test.cpp`, `storage_catalog_test.cpp` | The unknown version is 3 | Equal: 2 now exists |
+| `loopback_cluster.cpp` | `hang_disk` waits until the disk hangs | Stricter |
+| `connection_preparer_test.cpp` | Deleted with its class | Right |
+| `work_queue_test.cpp`, `solver_test.cpp` | Node 0 can be slow and detached; the fixture moved | Equal or stricter: the bits are still compared, and frames must still move |
+| `standalone_gang.cpp`, `frame_division_test.cpp` | Batched input; no record index | Equal: that field no longer exists |
+| `tail_divider_test.cpp` | Five segment ends within 2 ms instead of two exact ones | Right for the new division |
+| `test_standing_pipeline.py` | It orders `slot_time` | Right: a loading attempt is allocated earlier by design |
+| `test_busy_cluster.py`, `test_reconstruct_stream.py`, `pipeline_simulation_test.cpp`, `test_warm_templates.py`, `torch_backend.py` | An expected failure passes; more assertions and cases | Stricter |
+| `message_merger_test.cpp`, `forward_model.py`, `model_selection_test.cpp`, `retained_memory_test.cpp` | New helper parameters; a moved header | Equal: the defaults are the old values |
+| `test_released_cluster.py` | Data of 9bbc7da, and paging | Stricter. The snapshot omits the metadata digest, because it omits a secret key |
+
+`pipeline_link_trial.py` and `test_blocked_scans.py` are unchanged. Every new test asserts something, some through helpers. The four new expected failures are strict.
+There is no new kind of skip, but one more test needs network namespaces.
+
+**The queue's sign of life.** It was added after seed 87 failed, together with a fix of the leader. That seed no longer reproduces the failure, and seeds 0 to 399 pass without the change.
+In a directed case, the injector's slow link began together with a pause of 0.5 s on one node of a `CheckpointingGang`, at 40 phases 127 ms apart. With the change no gang aborted, and without it 17 did.
+The model is right for a queue of replicas. It excludes a queue of data to a client or of foreign traffic, for which the guarantees also promise no abort.
+
+**Stored formats.** The snapshots of all three releases contain pooled files, and their datasets are paged out and read after a restart. A pooled header of version 2 also has a unit test. These gaps remain:
+
+- The solver's parameter record has three more fields, and its input and checkpoint have changed, but their version byte is still 1. The decoder requires the new fields.
+  No snapshot has an unfinished reconstruction. The upgrade step says to let them finish, and no test checks the error otherwise. Stored scans and results are tested.
+- No snapshot has a Python solver's checkpoint (`SolverState`, unchanged in this range).
+- The leader of a release never wrote paged outputs, so only the old unpaged output is read. No test runs an old coordinator against records of version 2 to check its refusal.
