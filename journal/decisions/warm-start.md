@@ -61,8 +61,23 @@ With that, three scans on another cluster of 100 machines reached the first roun
 In the second step all nodes of the last rows waited 140 ms for one read. I attribute it to the last full segment, which ended 180 ms before the scan: its output is read about five times over, and it holds back the
 batches after it. The tail's segments now end 700, 385, 210, 115 and 65 ms before the scan. That is not measured by itself.
 
+Three later scans with those segments, on a third cluster, reached the first round after 0.71, 0.88 and 0.88 s, against 0.89 to 1.43 s for 9bbc7da. The gang had its slots after 0.14, 0.31 and 0.49 s, and the seal was as
+slow for both versions there. The last reads and the first sum took 50 to 130 ms. The slowest node's copy for retained memory took 90 to 130 ms, and is now the largest single part.
+
 From the last round to the image these scans took 0.57 and 0.63 s with one mode: 0.1 s for the final error and the checks, 0.19 and 0.27 s until the output was replicated and committed, and 0.26 s for the client's read of 16 MB. The check of the probe's
 curvature held all nodes for 35 ms, and 15 to 20 ms once it measured each ray only once.
+
+## 3,200 loading ranks on one host
+
+`host` on a quiet 32-core host, in three alternating runs with equal bits. The second version also has the other changes of that period.
+
+| | Before | With loading |
+|---|---|---|
+| To the first round, s | 2.04, 1.28, 1.28 | 0.76, 0.80, 0.74 |
+| Scan to image, s | 31.2, 31.5, 31.8 | 31.2, 31.5, 31.9 |
+| The leader's CPU time in the whole run, s | 21, 23, 22 | 23, 24, 24 |
+
+The rounds took the gain back, and I have not found why. The leader sends at most one message for each batch, to one worker, and `facility` has about 20 batches a second. I therefore did not coalesce them.
 
 ## Starved machines
 
@@ -90,6 +105,13 @@ A scan whose reservation does not fit is therefore exchanged after its end. Borr
 - Without a known beam centre, the filter waits for the whole scan.
 - At full size the client alone needs 0.39 s for 64 MB, so 0.6 s to the image needs a read that overlaps the replication and the commit.
 - A queued scan of a pipeline still waits for the seal of its probe stream. That no longer starts the gang, but it holds back the slots for `concurrent_scans`, which the scheduler does not know.
+
+## Two unexplained test failures
+
+Each occurred once in a full suite on a busy host, and both tests now print the state that was missing.
+
+- A streamed scan with cropped frames and a given beam centre gave another image than its file. 309 repeats passed, some on starved cores, and ThreadSanitizer found no race in the loader's and the screening's threads. Frames lost in a pause of the gateway would explain it.
+- A second scan did not pass one whose frames were deleted, and no gang ended for 120 s. 24 repeats passed. The pipeline recognizes an unreadable scan by its job's wait reason, which has only one stage's; a loading gang's reason may hide it.
 
 ## Not built: versions that refer to blocks
 

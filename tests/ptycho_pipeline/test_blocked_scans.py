@@ -65,5 +65,9 @@ def test_later_scan_passes_an_unreadable_one(start_cluster, start_detector, smal
     cluster.run("job", "cancel", occupying_job_id)
     detector.wait_for_connections(2)
     detector.send_series(2)
-    wait_until(lambda: list_states(pipeline)[1:] == ["succeeded"], interval_seconds=0.5)
+    try:
+        wait_until(lambda: list_states(pipeline)[1:] == ["succeeded"], interval_seconds=0.5)
+    except TimeoutError as error:
+        jobs = [cluster.get_job(job["job_id"]) for job in cluster.list_jobs()]
+        raise AssertionError(f"{pipeline.get_status()}\n{jobs}") from error
     assert "unreadable" in wait_until(find_warning, 5)
