@@ -18,6 +18,7 @@ A *superseded* decision describes a mechanism that the product no longer has.
 - [The main job on 100 machines](decisions/hundred-machines.md): current
 - [The solver starts during the scan](decisions/warm-start.md): current
 - [A sliding window as a sequence of small reconstructions](decisions/live-schedule.md): current
+- [Where one host spends its cycles](decisions/host-profile.md): current
 
 ## Rounds
 
@@ -118,7 +119,8 @@ A *superseded* decision describes a mechanism that the product no longer has.
 ## Storage
 
 - [The read path of blocks](decisions/block-reads.md): current
-- [The metadata of stored scans](decisions/dataset-compaction.md): current
+- [The metadata of stored scans](decisions/dataset-compaction.md): its plan and failover figures are superseded by [paging](decisions/paged-datasets.md)
+- [Paged datasets](decisions/paged-datasets.md): current
 - [Rack-safe replica placement](decisions/replica-placement.md): current
 - [Reporting lost and unreachable data](decisions/reporting-lost-data.md): current
 - [Avoiding a silent replica holder](decisions/silent-replica-holders.md): current
@@ -151,6 +153,7 @@ A *superseded* decision describes a mechanism that the product no longer has.
 - [Review of tests that were changed with a fix](decisions/review-of-changed-tests.md): current
 - [An independent test of shared frames](decisions/test-of-shared-frames.md): current
 - [Independent test of the upgrade, open streams, retained memory, the round loop and warm templates](decisions/test-of-streams-and-upgrade.md): current
+- [An independent test of the recovery, the live schedule, paging and accounts](decisions/test-of-recovery-paging-and-accounts.md): current
 
 ## Bugs
 

@@ -39,3 +39,35 @@ because they depend on round trips, on machines that their hosts starve, and on 
 1. What is the ratio to 9bbc7da on one cluster, and how long are the steps before the first round and after the last?
 2. What does each fault add, beside 9bbc7da? Does the early fence abort a gang without a fault?
 3. Do `long` and `wide` work at their full size, and what limits them?
+
+## Result at fa78709b
+
+106 gang machines with AVX-512 and a round trip of 2 ms ran both versions side by side. [The manual](../../docs/performance/machines.md#100-machines) has the times of all runs.
+
+| Seconds in the third scan of fa78709b | Half of the machines | 90% | Last |
+|---|---|---|---|
+| The input is sealed and filtered, after the scan's end | | | about 0.5 |
+| Screening ends, after that | 0.16 | 0.17 | 0.19 |
+| The first round starts | 0.37 | 0.38 | 0.39 |
+| The last round ends | 7.60 | 7.60 | 7.61 |
+| The ranks have finished | 7.69 | 7.72 | 7.81 |
+| The job has succeeded; the image is read 0.25 s later | | | 7.87 |
+
+The frames took 4.0 s of each core, and the benchmark's limit was 7.3 to 9.7 s. That limit times FFTW on the client's machine, and varied from 7 to 18 s for the same scan, so it is
+no bound. [The operation count](waits-on-machines.md) gives 1.6 s. In the first scan, the gang's cores computed for 60% of its time, communicated for 2% and waited for 38%, and five machines got 33% to 54% of the CPU time that they requested.
+
+1. **The scan takes 0.58 to 0.69 times the seconds of 9bbc7da**, and the goal is half. That release restarted once or twice for a straggler in each run. The first round starts after 0.7 to 0.9 s, and the image follows
+   the last after 0.5 s. What remains is in the rounds: 7.2 s for 4.0 s of frames.
+2. A lost machine adds 1.9 s, of which 1 s is detection. Ten cost no more than one. The leader's election makes its joint failure cost 4.4 s.
+   Nineteen scans had 14 early fences and 14 injected cuts, so none was false.
+   A slow link still costs a restart, because [its rounds are too slow for a report to take effect](detachment.md).
+3. **Both hard scans work and miss their goals by far.**
+   - `wide` needs 0.25 s a round, and its frames are 0.12 s of that. Few frames of a sparse scan have a second holder, so three starved machines each cost a restart of about 4 s. The client then reads 1.44 GB through one link for 9.7 s,
+     and writes 3.8 GB on four cores for 14 s. Only a result that the workers write in parallel removes those 24 s.
+   - `long` needs 4.5 s for a block that arrives in 3.3 s: 3.2 s of rounds, and 1.3 s for input, set-up and retirement, which do not overlap the rounds. So it fell behind by 93 s. The next block should load during the rounds.
+
+My mistakes:
+
+- The first injected kill hit the newest process of the solver's program, and aborted nothing. With a warm start that is probably the launcher of the filter tasks, and not a rank.
+- Two runs were lost because I scheduled scans by the clock, and one had started late.
+- I restarted a worker for the next experiment while `long` was still running at a lower rate, and released the machines before its repetition had ended. So that rate has no run without a fault.
