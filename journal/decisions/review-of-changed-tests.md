@@ -98,7 +98,7 @@ for a packet loss of 1.2%, while other workers have faults. [It was a defect](..
 |---|---|---|
 | `simulated_worker.cpp` | A slow link's queue always gives two workers a sign of life | **Weaker**: see below |
 | `cause_checker.cpp` | A priority, a guarantee or a larger rank count justifies an abort | **Weaker**, as preemption requires. It checks the priorities. The other two reasons pass for any gang once any account exists, without a check of the guarantee or the gang's range |
-| `slow_link_trial.py` | 99 rounds instead of 1,500, five times the bytes in each, and runs at 10, 3 and 1 Mbit/s until one detaches a node | **Weaker**. The workload changed after a timeout, two missed detachments passed, and the limit could precede the rounds |
+| `slow_link_trial.py` | 99 rounds instead of 1,500, five times the bytes in each, and runs at 10, 3 and 1 Mbit/s until one detaches a node | **Weaker**. The workload changed after a timeout, two missed detachments passed, and the limit could precede the rounds. The reviewer restored the original, which passed 10 of 10 runs on 2 cores in 22 to 55 s, at a load of 26 to 39. It had timed out at a load of 250. Fewer rounds could end before the limit on an idle host |
 | `memory_recovery_trial.py` | 99 rounds instead of 900, smaller frames, limited links | The same faults and assertions, but **narrower**: the trials after the rounds no longer follow a retry from memory |
 | `replica_placement_test.cpp` | 3 and 8 times the sets for 100 and 404 workers; 3 substitutes instead of at least 7; a smaller span of two replicas | Right for [the new placement](replica-placement.md), with exact counts and a new bound on peers. **Narrower**: no test counts the 8 substitutes of up to 40 workers. The span of three replicas is unchanged |
 | The two fence-timeout tests | Replaced by `EarlyFencingTest` | Stricter: 1.1 s to the retry instead of 1.5 s to the fence, default settings, racks, and closer pauses. A gang without a checkpoint is no longer fenced early, by design |

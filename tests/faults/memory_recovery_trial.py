@@ -8,7 +8,6 @@ from pathlib import Path
 
 from faults.image_trial import read_image
 from faults.namespace_cluster import NamespaceCluster, send_signal
-from faults.slow_link_trial import has_gang_started
 from support.cluster import DEFAULT_TIMEOUT_SECONDS, LOCKSTEP, get_gang_stage, run_lockstep, wait_until
 
 # One worker is a spare.
@@ -20,6 +19,13 @@ SCAN_ARGUMENTS += ["--detector-height", 32, "--detector-width", 32]
 SOLVER_ARGUMENTS = ["--rounds", 99, "--probe-modes", 2, "--probe-interval", 2, "--checkpoint-interval", 5]
 # It makes the rounds last for seconds on an idle host. More rounds would take minutes on a busy one.
 LINK_MEGABITS_PER_SECOND = 20
+
+
+def has_gang_started(cluster, job_id):
+    if cluster.list_jobs()[-1]["job_id"] < job_id:
+        return False
+    attempts = get_gang_stage(cluster.get_job(job_id))["attempts"]
+    return attempts and attempts[0]["state"] not in ("launching", "loading")
 
 
 def wait_for_new_checkpoint(cluster, job_id, attempt_number):
