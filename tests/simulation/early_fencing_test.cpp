@@ -1,4 +1,6 @@
 // Gangs that restart before a silent worker is lost (docs/failure-detection.md).
+#include <gtest/gtest-spi.h>
+
 #include "simulation/simulated_scan.h"
 
 namespace lockstep::simulation {
@@ -128,6 +130,33 @@ TEST(EarlyFencingTest, SuddenQueuesAndLossAbortNothing) {
     }
     gang.expect_no_abort();
   }
+}
+
+/// Returns in how many phases of the queue a pause that begins together with it aborts the gang.
+int count_aborts_for_pause_and_queue(bool queues_foreign_data) {
+  int abort_count = 0;
+  for (int phase_index = 0; phase_index < 8; ++phase_index) {
+    CheckpointingGang gang;
+    gang.kernel.run_for(phase_index * 635ms);
+    gang.cluster.world.network.get_conditions(kMachine) = {.bytes_per_second = 10e6 / 8,
+                                                           .delay = 100ms,
+                                                           .maximum_queue_delay = 600ms,
+                                                           .queues_foreign_data = queues_foreign_data};
+    gang.kernel.pause_process(gang.cluster.workers.at({kMachine.value})->get_lifetime(), 500ms);
+    gang.kernel.run_for(3s);
+    abort_count += !gang.kernel.get_violation().empty() || gang.get_gang_stage().attempts_size() > 1;
+  }
+  return abort_count;
+}
+
+TEST(EarlyFencingTest, PauseWithAQueueOfReplicasAbortsNothing) {
+  EXPECT_EQ(count_aborts_for_pause_and_queue(/*queues_foreign_data=*/false), 0);
+}
+
+// An expected failure: journal/bugs/gangs/early-fence-with-a-pause-and-a-queue.md.
+TEST(EarlyFencingTest, PauseWithAQueueOfForeignDataAbortsNothing) {
+  const int abort_count = count_aborts_for_pause_and_queue(/*queues_foreign_data=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(abort_count, 0), "abort_count");
 }
 
 }  // namespace
