@@ -34,9 +34,9 @@ Real processes: three coordinators and four workers of one slot, on a 32-core ho
 | 9bbc7da, 2,000 x 2,000, Python | 21 s | 235 MB | | 0.37 s |
 | 9bbc7da, 4,000 x 4,000, Python | 77 s | 867 MB | | 1.8 s |
 | Now, 3,000 x 3,000, `bench-storage shuffle` | 6.1 s, with 4,400 probes | 30 MB | 12 ms | 0.031 s |
+| Now, 10,000 x 10,000, the same | 42 s, with a probe every 20 ms | 53 MB | 26 ms | 0.035 s |
 
-**10,000 x 10,000 has finished only with scripted workers** ([bounded steps](bounded-steps.md)). Four real ones ran its map stage and 5% of its reduce stage, which includes the launch that used to cause the
-elections, without any. The slowest `get_job` took 68 ms.
+The last run took 15.5 minutes and had no election.
 
 ## Cost
 
