@@ -54,7 +54,7 @@ because they depend on round trips, on machines that their hosts starve, and on 
 | The job has succeeded; the image is read 0.25 s later | | | 7.87 |
 
 The frames took 4.0 s of each core, and the benchmark's limit was 7.3 to 9.7 s. That limit times FFTW on the client's machine, and varied from 7 to 18 s for the same scan, so it is
-no bound. [The operation count](waits-on-machines.md) gives 1.6 s. In the first scan, the gang's cores computed for 60% of its time, communicated for 2% and waited for 38%, and five machines got 33% to 54% of the CPU time that they requested.
+no bound. [The operation count](solver-kernel.md) gives 1.6 s. In the first scan, the gang's cores computed for 60% of its time, communicated for 2% and waited for 38%, and five machines got 33% to 54% of the CPU time that they requested.
 
 1. **The scan takes 0.58 to 0.69 times the seconds of 9bbc7da**, and the goal is half. That release restarted once or twice for a straggler in each run. The first round starts after 0.7 to 0.9 s, and the image follows
    the last after 0.5 s. What remains is in the rounds: 7.2 s for 4.0 s of frames.
