@@ -3,7 +3,7 @@
 import shutil
 
 from support.cluster import wait_until
-from support.scans import SMALL_FRAME_COUNT, read_image
+from support.scans import SMALL_FRAME_COUNT, encode_stored_frame_prefix, read_image
 from support.standing_pipeline import Pipeline
 
 
@@ -59,7 +59,7 @@ def test_later_scan_passes_an_unreadable_one(start_cluster, start_detector, smal
     detector.send_series(1)
     wait_until(lambda: list_states(pipeline) == ["reconstructing"])
     for path in cluster.get_data_directory("worker-1").glob("storage/*.*"):
-        if b"F" + (50).to_bytes(8, "little") in path.read_bytes():
+        if encode_stored_frame_prefix(50) in path.read_bytes():
             path.unlink()
     cluster.restart_node("worker-1")
     cluster.run("job", "cancel", occupying_job_id)

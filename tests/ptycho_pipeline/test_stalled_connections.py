@@ -18,7 +18,7 @@ from faults.namespace_cluster import pause_processes
 from support.cluster import DEFAULT_TIMEOUT_SECONDS, wait_until
 from support.gateways import list_frame_counts, wait_for_gateways
 from support.scans import SHORT_HEARTBEAT, SMALL_FRAME_COUNT, SMALL_SCAN_ARGUMENTS, ScriptedDetector
-from support.scans import read_image, wait_for_report
+from support.scans import encode_stored_frame_prefix, read_image, wait_for_report
 from support.standing_pipeline import Pipeline
 
 
@@ -198,7 +198,7 @@ def test_upload_that_is_repeated_after_a_seal_adds_no_duplicate(start_cluster, d
     gateway_pid = wait_for_gateways(pipeline)[0]["pid"]
 
     def is_frame_replicated(frame_index):
-        record_prefix = b"F" + frame_index.to_bytes(8, "little")
+        record_prefix = encode_stored_frame_prefix(frame_index)
         directories = [cluster.get_data_directory(f"worker-{number}") / "storage" for number in (1, 2, 3)]
         paths = [path for directory in directories for path in directory.rglob("*") if path.is_file()]
         with contextlib.suppress(FileNotFoundError):

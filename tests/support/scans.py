@@ -2,6 +2,7 @@
 
 import dataclasses
 import json
+import struct
 import time
 from pathlib import Path
 from socket import create_connection
@@ -61,6 +62,11 @@ class SmallScan:
         model = np.fft.fftshift(abs(np.fft.fft2(probe * patches, norm="ortho")), (1, 2))
         is_valid = frames < 65534
         return ((model - np.sqrt(frames)) ** 2)[is_valid].sum() / frames[is_valid].sum()
+
+
+def encode_stored_frame_prefix(frame_index):
+    """Return the first bytes of a small scan's stored frame. Fewer can also occur in an uploaded program."""
+    return struct.pack("<BcQBII", 1, b"F", frame_index, 1, 80, 96)
 
 
 def read_image(result_path):
