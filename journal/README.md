@@ -141,6 +141,7 @@ A *superseded* decision describes a mechanism that the product no longer has.
 - [One rule for pairing live positions](decisions/one-pairing-rule.md): current
 - [Writing result files: deadlines and threads](decisions/result-files.md): current
 - [Archiving scans](decisions/archive.md): current
+- [Reprocessing a range of scans](decisions/reprocessing.md): current
 
 ## Tests and audits
 
