@@ -101,3 +101,5 @@ A node used to leave its worker after any failure of a process, and thereby lost
 - If the leader fails with a rack, the nodes that have only each other as peers are not reported, and the new leader waits for them. In the simulator, whose gangs have only the tree's links, the retry followed
   after 4.8 s for 5 or 10 of 100 nodes, and 9.8 s for 40 of 400. With a leader that survives, all four cases took 0.9 to 1.0 s.
 - A worker that can send but not receive still sends beacons, so the fence timeout does not help.
+
+The default fence timeout is now 1.5 s, because [1 s aborted a gang for a pause together with a queue](../bugs/gangs/early-fence-with-a-pause-and-a-queue.md). The figures above for 1 s need that setting.

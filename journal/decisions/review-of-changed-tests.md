@@ -125,7 +125,7 @@ There is no new kind of skip, but one more test needs network namespaces.
 
 **The queue's sign of life.** It was added after seed 87 failed, together with a fix of the leader. That seed no longer reproduces the failure, and seeds 0 to 399 pass without the change.
 In a directed case, the injector's slow link began together with a pause of 0.5 s on one node of a `CheckpointingGang`, at 40 phases 127 ms apart. With the change no gang aborted, and without it 17 did.
-The model is right for a queue of replicas. It excludes a queue of data to a client or of foreign traffic, for which the guarantees also promised no abort. That is [an open bug](../bugs/gangs/early-fence-with-a-pause-and-a-queue.md).
+The model is right for a queue of replicas. It excludes a queue of data to a client or of foreign traffic, for which the guarantees also promised no abort. The assumption has since been removed, with [that bug](../bugs/gangs/early-fence-with-a-pause-and-a-queue.md).
 
 **Stored formats.** The snapshots of all three releases contain pooled files, and their datasets are paged out and read after a restart. A pooled header of version 2 also has a unit test. These gaps remain:
 

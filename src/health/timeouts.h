@@ -35,8 +35,9 @@ struct HealthTimeouts {
   /// before that worker is lost (journal/decisions/early-fencing.md). Only the leader uses it.
   Duration fence_timeout = get_default_fence_timeout();
 
+  /// The minimum saves 0.5 s at each lost machine, but a pause together with a sudden queue exceeds it.
   Duration get_default_fence_timeout() const {
-    return std::max(kMinimumFenceTimeout, worker_timeout * 2 / 5);
+    return std::max(kMinimumFenceTimeout, worker_timeout * 3 / 5);
   }
   /// After this silence a peer is avoided, but nothing fails.
   Duration get_suspicion_timeout() const { return worker_timeout / 2; }

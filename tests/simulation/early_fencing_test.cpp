@@ -9,6 +9,7 @@ namespace {
 constexpr uint32_t kRankCount = 24;
 constexpr uint32_t kWorkerCount = kRankCount + 5;
 constexpr MachineId kMachine{7};
+constexpr double kMaximumRetrySeconds = 1.6;  ///< The default fence timeout and 0.1 s.
 
 /// A gang in its rounds, with an acknowledged checkpoint.
 class CheckpointingGang : public SimulatedScan {
@@ -55,7 +56,7 @@ TEST(EarlyFencingTest, RetryFollowsTheFailureOfOneMachineOrOfARackWithinTheFence
       const double retry_seconds = gang.measure_retry_seconds([&, count = machine_count] {
         for (uint32_t offset = 0; offset < count; ++offset) gang.isolate_machine({first_id + offset});
       });
-      EXPECT_LE(retry_seconds, 1.1) << machine_count << " machines from worker " << first_id;
+      EXPECT_LE(retry_seconds, kMaximumRetrySeconds) << machine_count << " machines from worker " << first_id;
       EXPECT_THAT(gang.list_workers("quarantined"), testing::IsEmpty());
     }
   }
@@ -69,7 +70,7 @@ TEST(EarlyFencingTest, RepeatedCutsMeetNoBackoffOrLimitAndMoveOnlyTheirOwnNode) 
     const int cut_rank = cut_index * 7 % static_cast<int>(kRankCount);
     EXPECT_LE(
         gang.measure_retry_seconds([&] { gang.isolate_machine({previous_ranks[cut_rank].worker_id()}, 4s); }),
-        1.1);
+        kMaximumRetrySeconds);
     const auto ranks = gang.get_gang_stage().attempts().rbegin()->ranks();
     for (int rank = 0; rank < ranks.size(); ++rank)
       ASSERT_EQ(ranks[rank].worker_id() != previous_ranks[rank].worker_id(), rank == cut_rank) << rank;
@@ -78,20 +79,20 @@ TEST(EarlyFencingTest, RepeatedCutsMeetNoBackoffOrLimitAndMoveOnlyTheirOwnNode) 
 
 TEST(EarlyFencingTest, GangThatIsCostlyToRepeatWaitsForTheWorkersLoss) {
   CheckpointingGang limited_gang(/*max_attempts=*/2);
-  limited_gang.isolate_machine(kMachine, 1500ms);
+  limited_gang.isolate_machine(kMachine, 1700ms);
   limited_gang.kernel.run_for(5s);
   limited_gang.expect_no_abort();
 
   CheckpointingGang slow_gang;
   slow_gang.cluster.world.slowdowns[{kMachine.value}].cpu_factor = 100'000;
   slow_gang.kernel.run_for(15s);
-  slow_gang.isolate_machine(kMachine, 1500ms);
+  slow_gang.isolate_machine(kMachine, 1700ms);
   slow_gang.kernel.run_for(5s);
   slow_gang.expect_no_abort();
 }
 
 TEST(EarlyFencingTest, LeaderDiscardsTheEvidenceFromBeforeItsOwnPause) {
-  for (const Duration cut_duration : {650ms, 700ms, 740ms}) {
+  for (const Duration cut_duration : {1150ms, 1200ms, 1240ms}) {
     CheckpointingGang gang;
     for (int repetition = 0; repetition < 4; ++repetition) {
       gang.isolate_machine(kMachine, cut_duration + 50ms);
@@ -133,15 +134,13 @@ TEST(EarlyFencingTest, SuddenQueuesAndLossAbortNothing) {
 }
 
 /// Returns in how many phases of the queue a pause that begins together with it aborts the gang.
-int count_aborts_for_pause_and_queue(bool queues_foreign_data) {
+int count_aborts_for_pause_and_queue() {
   int abort_count = 0;
   for (int phase_index = 0; phase_index < 8; ++phase_index) {
     CheckpointingGang gang;
     gang.kernel.run_for(phase_index * 635ms);
-    gang.cluster.world.network.get_conditions(kMachine) = {.bytes_per_second = 10e6 / 8,
-                                                           .delay = 100ms,
-                                                           .maximum_queue_delay = 600ms,
-                                                           .queues_foreign_data = queues_foreign_data};
+    gang.cluster.world.network.get_conditions(kMachine) = {
+        .bytes_per_second = 10e6 / 8, .delay = 100ms, .maximum_queue_delay = 600ms};
     gang.kernel.pause_process(gang.cluster.workers.at({kMachine.value})->get_lifetime(), 500ms);
     gang.kernel.run_for(3s);
     abort_count += !gang.kernel.get_violation().empty() || gang.get_gang_stage().attempts_size() > 1;
@@ -149,14 +148,8 @@ int count_aborts_for_pause_and_queue(bool queues_foreign_data) {
   return abort_count;
 }
 
-TEST(EarlyFencingTest, PauseWithAQueueOfReplicasAbortsNothing) {
-  EXPECT_EQ(count_aborts_for_pause_and_queue(/*queues_foreign_data=*/false), 0);
-}
-
-// An expected failure: journal/bugs/gangs/early-fence-with-a-pause-and-a-queue.md.
-TEST(EarlyFencingTest, PauseWithAQueueOfForeignDataAbortsNothing) {
-  const int abort_count = count_aborts_for_pause_and_queue(/*queues_foreign_data=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(abort_count, 0), "abort_count");
+TEST(EarlyFencingTest, PauseWithASuddenQueueAbortsNothing) {
+  EXPECT_EQ(count_aborts_for_pause_and_queue(), 0);
 }
 
 }  // namespace

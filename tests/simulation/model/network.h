@@ -17,7 +17,6 @@ struct LinkConditions {
   Duration delay{};
   /// Bulk data repeatedly fills and drains the link's queue, which adds up to this delay.
   Duration maximum_queue_delay{};
-  bool queues_foreign_data = false;  ///< No worker receives that bulk data.
   double loss_probability = 0;
   Duration inbound_queue_delay{};   ///< Only of the packets to the machine.
   Duration outbound_queue_delay{};  ///< Only of those from it. The queue holds bulk data for `bulk_receiver`.

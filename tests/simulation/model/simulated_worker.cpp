@@ -87,15 +87,7 @@ uint32_t SimulatedWorker::count_received_bytes() {
 std::set<WorkerId> SimulatedWorker::find_signs_of_life(const proto::SilenceQuery& query) {
   std::set<WorkerId> worker_ids;
   for (const proto::SilenceQuery::Target& target : query.targets()) {
-    // The bulk data that fills a slow link's queue are replicas for the next two workers.
-    const size_t worker_count = world_.shape.slot_counts.size();
-    const LinkConditions& link = world_.network.get_conditions(get_worker_machine({target.worker_id()}));
-    const bool receives_replicas =
-        (worker_id_.value + worker_count - target.worker_id()) % worker_count <= 2 &&
-        link.maximum_queue_delay > Duration{} && !link.queues_foreign_data &&
-        world_.network.can_exchange(get_worker_machine({target.worker_id()}), get_worker_machine(worker_id_));
-    if (receives_replicas ||
-        world_.network.has_received_data(get_worker_machine({target.worker_id()}),
+    if (world_.network.has_received_data(get_worker_machine({target.worker_id()}),
                                          get_worker_machine(worker_id_), kSignOfLifeDuration))
       worker_ids.insert({target.worker_id()});
   }
